@@ -22,6 +22,7 @@ const BALANCES: Table<String, String> = Table::new(0);
 /// The accounts with an even number exist.
 const ACCOUNT_COUNT: u32 = 7000;
 const FILE_NAME: &str = "state.redb";
+const HEADER_NAME: &str = "state.header";
 
 fn format_key(account: u32) -> String {
     format!("account/{account:04}")
@@ -180,6 +181,55 @@ fn damaged_key_is_not_absent_and_only_its_page_is_fetched() {
         // A key that is out of order can also misdirect a search for the adjacent page.
         let fetch_count = peer.check_damaged_file(&file);
         assert!((1..=2).contains(&fetch_count), "{key}, byte {index}: {fetch_count} pages");
+    }
+}
+
+#[test]
+fn damaged_header_is_restored_from_its_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let peer = Peer::write_checkpoints(create_chunks(directory.path())).0;
+    let (path, mut rng) = (directory.path().join(FILE_NAME), Rng::with_seed(1));
+    // The whole sector, the magic number, and the commit slots.
+    for range in [0..512, 0..9, 64..320, 0..4096] {
+        let mut file = fs::read(&path).unwrap();
+        rng.fill(&mut file[range]);
+        fs::write(&path, file).unwrap();
+        let (accounts, fetch_count) = peer.start_replica(directory.path()).unwrap();
+        assert!(check_reads(&accounts) && fetch_count == 0);
+    }
+}
+
+#[test]
+fn header_copy_follows_each_commit_and_a_replaced_file() {
+    let [directory, crashed] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let store = RedbStore::open(directory.path()).unwrap();
+    for value in 0..4 {
+        let (key, value) = (Bytes::from("key"), Bytes::from(vec![value; 100_000]));
+        match value[0] {
+            2 => store.replace_entries(Box::new([Ok((key.clone(), value.clone()))].into_iter())),
+            _ => store.write_batch(&mut [(&key[..], Some(&value[..]))].into_iter()),
+        }
+        .unwrap();
+        let mut file = fs::read(directory.path().join(FILE_NAME)).unwrap();
+        file[..512].fill(0xaa);
+        fs::write(crashed.path().join(FILE_NAME), file).unwrap();
+        fs::copy(directory.path().join(HEADER_NAME), crashed.path().join(HEADER_NAME)).unwrap();
+        let snapshot = RedbStore::open(crashed.path()).unwrap().open_snapshot().unwrap();
+        assert!(snapshot.find_value(&key).unwrap() == Some(value));
+    }
+}
+
+/// Release 0.2.0 writes the file without its copy, and a power loss can damage the copy.
+#[test]
+fn intact_header_outranks_an_outdated_or_damaged_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    drop(RedbStore::open(directory.path()).unwrap());
+    let outdated_copy = fs::read(directory.path().join(HEADER_NAME)).unwrap();
+    let peer = Peer::write_checkpoints(create_chunks(directory.path())).0;
+    for copy in [outdated_copy, vec![0xaa; 4200], Vec::new()] {
+        fs::write(directory.path().join(HEADER_NAME), copy).unwrap();
+        let (accounts, fetch_count) = peer.start_replica(directory.path()).unwrap();
+        assert!(check_reads(&accounts) && fetch_count == 0);
     }
 }
 

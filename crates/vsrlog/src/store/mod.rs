@@ -4,6 +4,8 @@ mod catch_up;
 mod offline_chunks;
 mod page_socket;
 #[cfg(feature = "redb")]
+mod redb_header;
+#[cfg(feature = "redb")]
 mod redb_store;
 mod spill_file;
 

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 use vsrlog_storage::FileIdentity;
 
+use super::redb_header::{HeaderCopyBackend, restore_header};
 use super::{Entries, KeyValueStore, StoreSnapshot};
 
 const TABLE: TableDefinition<'_, &[u8], &[u8]> = TableDefinition::new("vsrlog");
@@ -17,6 +18,9 @@ const TABLE: TableDefinition<'_, &[u8], &[u8]> = TableDefinition::new("vsrlog");
 const CACHE_BYTES: usize = 16 << 20;
 /// That of a file that is not yet complete.
 const NEW_FILE_EXTENSION: &str = "new";
+/// Those of the copies of the headers.
+const HEADER_EXTENSION: &str = "header";
+const NEW_HEADER_EXTENSION: &str = "new-header";
 
 type WritableTable<'a> = redb::Table<'a, &'static [u8], &'static [u8]>;
 
@@ -43,16 +47,33 @@ fn call_redb<T>(action: impl FnOnce() -> Result<T, redb::Error>) -> io::Result<T
     })
 }
 
-fn open_file(path: &Path) -> io::Result<Database> {
-    call_redb(|| Ok(Database::builder().set_cache_size(CACHE_BYTES).create(path)?))
+fn open_file(path: &Path, header_path: &Path) -> io::Result<Database> {
+    let backend = HeaderCopyBackend::open(path, header_path)?;
+    call_redb(|| {
+        Ok(Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(backend)?)
+    })
+}
+
+fn open_and_repair_file(path: &Path) -> io::Result<Database> {
+    let header_path = path.with_extension(HEADER_EXTENSION);
+    open_file(path, &header_path).or_else(|error| {
+        if !restore_header(path, &header_path, &error).unwrap_or(false) {
+            return Err(error);
+        }
+        tracing::warn!("restored the header of {} from its copy: {error}", path.display());
+        open_file(path, &header_path)
+    })
 }
 
 /// Creates or replaces the file at `path` atomically. redb refuses a file whose creation a crash has interrupted.
 fn create_file(path: &Path, entries: Entries<'_>) -> io::Result<Database> {
     let new_path = path.with_extension(NEW_FILE_EXTENSION);
+    let [header_path, new_header_path] =
+        [HEADER_EXTENSION, NEW_HEADER_EXTENSION].map(|extension| path.with_extension(extension));
+    let sync_directory = || File::open(path.with_file_name("."))?.sync_all();
     let write_file = || {
         File::create(&new_path)?;
-        let database = open_file(&new_path)?;
+        let database = open_file(&new_path, &new_header_path)?;
         write_table(&database, |table| {
             for entry in entries {
                 let (key, value) = entry?;
@@ -60,11 +81,15 @@ fn create_file(path: &Path, entries: Entries<'_>) -> io::Result<Database> {
             }
             Ok(())
         })?;
-        fs::rename(&new_path, path)?;
-        File::open(path.with_file_name("."))?.sync_all()?;
+        // No crash may leave a file beside the header of the other one.
+        File::create(&header_path)?.sync_all()?;
+        for (source_path, target_path) in [(&new_path, path), (&new_header_path, &header_path)] {
+            fs::rename(source_path, target_path)?;
+            sync_directory()?;
+        }
         Ok(database)
     };
-    write_file().inspect_err(|_| drop(fs::remove_file(&new_path)))
+    write_file().inspect_err(|_| drop([&new_path, &new_header_path].map(fs::remove_file)))
 }
 
 fn write_table(
@@ -81,11 +106,11 @@ fn write_table(
 }
 
 impl RedbStore {
-    /// Opens or creates `state.redb` in `directory`, with a cache of 16 MiB.
+    /// Opens or creates `state.redb` in `directory`, with a cache of 16 MiB. `state.header` has a copy of its header.
     pub fn open(directory: &Path) -> io::Result<Self> {
         let path = std::path::absolute(directory.join("state.redb"))?;
         let database = if path.try_exists()? {
-            open_file(&path)?
+            open_and_repair_file(&path)?
         } else {
             create_file(&path, Box::new(std::iter::empty()))?
         };
@@ -94,7 +119,8 @@ impl RedbStore {
     }
 
     /// Uses the table `vsrlog` of `database`, which you have opened with options of your own. The result does not
-    /// support [`KeyValueStore::replace_entries`], and does not detect the deletion of its file.
+    /// support [`KeyValueStore::replace_entries`], does not detect the deletion of its file, and keeps no copy of
+    /// the header, which a power loss during a commit can destroy.
     pub fn from_database(database: Database) -> io::Result<Self> {
         let result = call_redb(|| Ok(database.begin_read()?.open_table(TABLE).map(drop)))?;
         if matches!(result, Err(redb::TableError::TableDoesNotExist(_))) {
