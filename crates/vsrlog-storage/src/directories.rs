@@ -4,10 +4,16 @@
 //! a process that was killed before that sync, so its ancestors are synced whoever created them.
 
 use std::collections::BTreeSet;
-use std::fs::{DirBuilder, File};
+use std::ffi::OsString;
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+/// Each `fsync` may flush the device, even for a clean file. So a larger directory is synced with one `syncfs`, although
+/// that waits for the writes of other programs.
+const MAX_FSYNC_COUNT: usize = 4096;
 
 /// Creates `path` and its ancestors with `mode` if they are missing, and [syncs the ancestors](sync_ancestors).
 pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
@@ -15,12 +21,19 @@ pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
     sync_ancestors(path)
 }
 
-/// Makes the names durable that lead to the existing directory `path`, including those of symbolic links in it.
+/// Makes the names durable that lead to the existing directory `path`, including those of symbolic links in it, and
+/// those of the source of a bind mount if another mount shows them.
 ///
 /// It skips a directory that this user may not read, or whose file system has no `fsync` for it.
 pub fn sync_ancestors(path: &Path) -> io::Result<()> {
-    let mut visited_ids = BTreeSet::new();
-    for mut ancestor in std::path::absolute(path)?.ancestors().map(Path::to_owned) {
+    // A process without `/proc` sees no mounts.
+    let mounts = fs::read("/proc/self/mountinfo").unwrap_or_default();
+    let mut sources = list_bind_sources(&mounts, &path.canonicalize().unwrap_or_default());
+    // The source may have been deleted, or be covered by another mount.
+    sources.retain(|source| source.is_dir());
+    let (path, mut visited_ids) = (std::path::absolute(path)?, BTreeSet::new());
+    let paths = [&path].into_iter().chain(&sources);
+    for mut ancestor in paths.flat_map(|path| path.ancestors()).map(Path::to_owned) {
         // `..` is the parent of a link's target. `canonicalize` would fail for a path through `/proc/PID/root`.
         while let Some(metadata) = skip_unsupported(ancestor.metadata(), &ancestor)?
             && visited_ids.insert((metadata.dev(), metadata.ino()))
@@ -32,19 +45,56 @@ pub fn sync_ancestors(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Returns the other paths of the mount points above `path`. `mounts` is the content of `/proc/self/mountinfo`.
+fn list_bind_sources(mounts: &[u8], path: &Path) -> Vec<PathBuf> {
+    let mounts = Vec::from_iter(mounts.split(|&byte| byte == b'\n').filter_map(|line| {
+        let mut fields = line.split(|&byte| byte == b' ').skip(2);
+        Some((fields.next()?, decode_path(fields.next()?), decode_path(fields.next()?)))
+    }));
+    let mut sources = Vec::new();
+    for (device, root, _) in mounts.iter().filter(|(.., point)| path.starts_with(point)) {
+        for (_, other_root, point) in mounts.iter().filter(|mount| mount.0 == *device) {
+            let suffix = root.strip_prefix(other_root).ok().filter(|_| root != other_root);
+            sources.extend(suffix.map(|suffix| point.join(suffix)));
+        }
+    }
+    sources
+}
+
+/// The kernel writes white space and backslashes as a backslash with three octal digits.
+fn decode_path(field: &[u8]) -> PathBuf {
+    let mut parts = field.split(|&byte| byte == b'\\');
+    let mut bytes = parts.next().unwrap_or_default().to_vec();
+    for (digits, text) in parts.filter_map(|part| part.split_at_checked(3)) {
+        bytes.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        bytes.extend(text);
+    }
+    OsString::from_vec(bytes).into()
+}
+
 /// Syncs `directory`, and each regular file and directory below it that this user may read.
-pub(crate) fn sync_tree(directory: &Path) -> io::Result<()> {
-    let entries = skip_unsupported(directory.read_dir(), directory)?;
-    for entry in entries.into_iter().flatten() {
+pub(crate) fn sync_all_paths(directory: &Path) -> io::Result<()> {
+    let mut paths = Vec::new();
+    list_paths(directory, &mut paths)?;
+    // `syncfs` also reports an old error of another program's file. `fsync` reports only those of its own file.
+    if paths.len() > MAX_FSYNC_COUNT && rustix::fs::syncfs(File::open(directory)?).is_ok() {
+        return Ok(());
+    }
+    paths.iter().try_for_each(|path| sync_path(path))
+}
+
+fn list_paths(directory: &Path, paths: &mut Vec<PathBuf>) -> io::Result<()> {
+    for entry in skip_unsupported(directory.read_dir(), directory)?.into_iter().flatten() {
         let entry = entry?;
         let file_type = entry.file_type()?;
         if file_type.is_dir() {
-            sync_tree(&entry.path())?;
+            list_paths(&entry.path(), paths)?;
         } else if file_type.is_file() {
-            sync_path(&entry.path())?;
+            paths.push(entry.path());
         }
     }
-    sync_path(directory)
+    paths.push(directory.to_owned());
+    Ok(())
 }
 
 fn sync_path(path: &Path) -> io::Result<()> {
@@ -70,5 +120,16 @@ mod tests {
         let error = File::open("/proc").unwrap().sync_all().unwrap_err();
         assert_eq!(error.kind(), ErrorKind::InvalidInput);
         sync_ancestors(Path::new("/proc/self/fd")).unwrap();
+    }
+
+    #[test]
+    fn source_of_a_bind_mount_is_found_through_another_mount_of_its_device() {
+        let mounts = b"1 0 8:1 / / rw - ext4 /dev/sda1 rw\n\
+            2 1 8:2 /pool /mnt/a\\040disk rw - xfs /dev/sda2 rw\n\
+            3 1 8:2 /pool/new\\134volume /data rw - xfs /dev/sda2 rw\n\
+            4 1 8:2 /pool/other /database rw - xfs /dev/sda2 rw\n";
+        let list_sources = |path| list_bind_sources(mounts, Path::new(path));
+        assert_eq!(list_sources("/data/replica"), [Path::new("/mnt/a disk/new\\volume")]);
+        assert_eq!(list_sources("/mnt/a disk/replica"), [] as [&Path; 0]);
     }
 }

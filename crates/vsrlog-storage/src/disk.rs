@@ -113,9 +113,8 @@ pub trait Disk: Send + Sync {
     /// Makes the names of all files durable.
     fn sync_directory(&self) -> io::Result<()>;
 
-    /// Makes the names and the content of all files durable, also those in subdirectories. It may wait
-    /// for unrelated writes to the same file system. It has no default, because [`Disk::list_files`] need not
-    /// list the files in subdirectories.
+    /// Makes the names and the content of all files durable, also those in subdirectories. It has no default,
+    /// because [`Disk::list_files`] need not list those.
     fn sync_all_files(&self) -> io::Result<()>;
 
     /// Returns the size of the file system, by default an unlimited one. The log is sized from it.

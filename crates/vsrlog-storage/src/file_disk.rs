@@ -17,7 +17,7 @@ use rustix::fs::{AtFlags, FallocateFlags, Mode, OFlags};
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
-use crate::directories::{create_directory, sync_tree};
+use crate::directories::{create_directory, sync_all_paths};
 use crate::disk::{BLOCK_SIZE, Block, Disk, DiskSpace};
 use crate::error::StorageError;
 use crate::file_identity::FileIdentity;
@@ -324,10 +324,7 @@ impl Disk for FileDisk {
     }
 
     fn sync_all_files(&self) -> io::Result<()> {
-        // `syncfs` also reports an old error of another program's file. `fsync` reports only those of its own file.
-        rustix::fs::syncfs(&self.directory)
-            .or_else(|_| sync_tree(&self.path))
-            .map_err(convert_sync_error)
+        sync_all_paths(&self.path).map_err(convert_sync_error)
     }
 
     fn check_files(&self) -> io::Result<()> {
