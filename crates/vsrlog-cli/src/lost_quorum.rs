@@ -60,6 +60,7 @@ pub(crate) fn run_command<S: StateMachine>(
     arguments: &Arguments,
     create_state_machine: impl FnOnce() -> anyhow::Result<S>,
 ) -> anyhow::Result<()> {
+    install_progress_logger();
     let config = arguments.config.load_config()?;
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
     let configured =
@@ -93,7 +94,6 @@ pub(crate) fn run_command<S: StateMachine>(
     if arguments.allow_unmarked_directories {
         source_directories = source_directories.with_unmarked_directories_allowed();
     }
-    install_progress_logger();
     let new_config = source_directories
         .create_cluster(&arguments.directory, &locations)
         .map_err(explain_lost_segment)?;

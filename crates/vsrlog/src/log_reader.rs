@@ -116,12 +116,14 @@ impl LogReader {
         self.open_checkpoint()?.get_history().get_last_segment()
     }
 
-    /// Makes the chunks of the embedded store in `data_directory` readable, if the checkpoint needs any.
+    /// Makes the chunks of the embedded store in `data_directory` readable, if the checkpoint needs any. Returns
+    /// the error that prevents that for some of them, which then count as damaged.
     pub(crate) fn attach_store(
         &mut self,
         data_directory: &Path,
         restore_state: impl FnOnce(&Checkpoint) -> Result<(), CheckpointError>,
-    ) {
+    ) -> Option<CheckpointError> {
+        let mut store_error = None;
         let disk = self.metadata.chunks.clone();
         self.metadata.chunks = add_embedded_store(disk.clone(), data_directory, Arc::default());
         if let Some(checkpoint) = self.open_checkpoint()
@@ -131,14 +133,15 @@ impl LogReader {
                 .any(|id| !self.metadata.chunks.contains_chunk(id))
             && let Err(error) = catch_store_panic(|| restore_state(&checkpoint))
         {
-            // Its chunks then count as damaged.
             tracing::warn!(
                 "cannot read the embedded store in {}: {error}",
                 data_directory.display()
             );
+            store_error = Some(error);
         }
         let all_chunks = self.metadata.chunks.clone();
         self.metadata.chunks = Arc::new(OfflineChunks { disk, all_chunks });
+        store_error
     }
 
     /// Returns the checkpoint, if there is one and its manifest is intact.

@@ -486,6 +486,28 @@ fn restore_recomputes_a_segment_although_an_earlier_one_is_lost() {
 }
 
 #[test]
+fn whole_log_recomputes_a_lost_segment_in_a_first_backup_and_a_forced_cluster() {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_cluster(&store);
+    let expected = fixture.cluster.append_lines("a", 10_000);
+    fixture.trim_records(1);
+    let (mut create, restore) = (fixture.build_create(), fixture.build_command("restore"));
+    let BackupFixture { processes, cluster, .. } = fixture;
+    drop(processes);
+    let data_directory = &cluster.config.replicas[0].data_directory;
+    fs::remove_file(data_directory.join(vsrlog_storage::format_history_file_name(0))).unwrap();
+    expect_error(create.arg("--offline"), "the backup is stored");
+    let mut force = cluster.build_command("force-new-cluster --timeout-ms 100 --data-directory");
+    force.arg(data_directory);
+
+    for mut command in [restore, force] {
+        let restored = TestCluster::create_with(1, &mut command);
+        let _processes = restored.start_replicas();
+        assert!(restored.run_client("tail") == expected);
+    }
+}
+
+#[test]
 fn list_shows_no_time_for_a_restored_initial_state() {
     let store = TestStore::create_in_directory();
     let fixture = BackupFixture::start_cluster(&store);

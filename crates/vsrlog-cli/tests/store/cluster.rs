@@ -1,7 +1,7 @@
 //! Replicas on redb files: restarts, state transfers, damage, divergence and backups.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -362,6 +362,46 @@ fn backups_and_a_forced_cluster_have_the_whole_state() {
     fixture.check_new_cluster(|path, locations| {
         source_directories.create_cluster(path, locations).unwrap()
     });
+}
+
+#[test]
+fn online_backup_does_not_lock_a_stopped_replica() {
+    let mut fixture = Fixture::start(1);
+    let status = fixture.cluster.iter_replicas().next().unwrap().1.get_status();
+    fixture.cluster.stop_all_replicas().unwrap();
+    let (cluster, mut options) = (&fixture.cluster, BackupOptions::default());
+    options.commit = Some((status.view, status.commit));
+    let result = create_backup_with_store(
+        cluster.get_config(),
+        cluster.get_data_directory(ReplicaId(0)),
+        cluster.get_directory().join("backup"),
+        &options,
+        |_| unreachable!("only a locked directory's store is opened"),
+    );
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("only an offline backup"), "{error}");
+}
+
+#[test]
+fn forced_cluster_names_the_error_of_a_store_that_it_cannot_open() {
+    let mut fixture = Fixture::start(1);
+    fixture.cluster.stop_all_replicas().unwrap();
+    let paths = [fixture.cluster.get_data_directory(ReplicaId(0)).to_owned()];
+    // The log must not be able to recompute the state.
+    let disk = vsrlog_storage::FileDisk::open_read_only(&paths[0]).unwrap();
+    let log = vsrlog_storage::LogIterator::open(std::sync::Arc::new(disk)).unwrap();
+    if let Some(location) = log.create_reader().locate_entry(OpNumber(1)).unwrap() {
+        let path = paths[0].join(location.file_name);
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(b"damage", location.byte_range.start as u64).unwrap();
+    }
+    drop(log);
+    let result =
+        Survivors::read_directories_with_stores(fixture.cluster.get_config(), &paths, |_| {
+            Err(vsrlog::CheckpointError::from_cause("Read-only file system"))
+        });
+    let error = result.map(drop).unwrap_err().to_string();
+    assert!(error.contains("Read-only") && !error.contains("restore"), "{error}");
 }
 
 #[test]

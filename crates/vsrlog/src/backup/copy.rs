@@ -103,8 +103,9 @@ pub fn create_backup(
     create_backup_with_store(config, data_directory, location, options, refuse_restore)
 }
 
-/// Does the same, also for a stopped replica with an [embedded store](crate::store). That replica cannot start during
-/// the call. `restore_state` passes its checkpoint to [`StateMachine::restore`], which opens the store as a start does.
+/// Does the same, and without [`BackupOptions::commit`] also for a stopped replica with an [embedded store](crate::store).
+/// That replica cannot start during the call. `restore_state` passes its checkpoint to [`StateMachine::restore`], which
+/// opens the store as a start does.
 pub fn create_backup_with_store(
     config: &Config,
     data_directory: impl AsRef<Path>,
@@ -116,8 +117,9 @@ pub fn create_backup_with_store(
     let (archive, data_directory) =
         (SegmentObjects::open_archive(config)?, data_directory.as_ref());
     let mut source = Source { config, data_directory, options, archive, stopped_chunks: None };
-    // Its lock fails while the replica runs.
-    let mut reader = source.has_embedded_store()?.then(|| read_log(data_directory).ok()).flatten();
+    // The lock fails while the replica runs. An online backup waits for the replica, so it must let that start.
+    let may_lock = options.commit.is_none() && source.has_embedded_store()?;
+    let mut reader = may_lock.then(|| read_log(data_directory).ok()).flatten();
     if let Some(reader) = &mut reader {
         reader.attach_store(data_directory, restore_state);
         source.stopped_chunks = Some(&reader.metadata.chunks);
@@ -240,6 +242,12 @@ impl Source<'_> {
         }))
     }
 
+    fn is_store_closed(&self) -> bool {
+        self.options.commit.is_some()
+            && self.has_embedded_store().unwrap_or(false)
+            && PageClient::connect(self.data_directory, self.options.rate_mib_s).is_err()
+    }
+
     pub(super) fn report_unavailable(&self, reason: impl ToString) -> BackupError {
         let data_directory = self.data_directory.to_owned();
         BackupError::SourceUnavailable { data_directory, reason: reason.to_string() }
@@ -254,6 +262,10 @@ impl Source<'_> {
 
     fn convert_chunk_error(&self, error: CheckpointError) -> BackupError {
         match error {
+            CheckpointError::Unavailable(id) if !id.is_segment() && self.is_store_closed() => self
+                .report_unavailable(
+                    "its replica is not running, so only an offline backup can read its embedded store",
+                ),
             CheckpointError::Unavailable(_) => self.report_unavailable(BackupError::from(error)),
             _ => error.into(),
         }
@@ -413,7 +425,7 @@ impl Backup<'_> {
 
     /// Returns whether a first backup also gets the `log` before `checkpoint`, so that the checkpoint of an
     /// idle cluster makes no op unrestorable. That log must be intact, shorter than one checkpoint interval,
-    /// and free of deleted history.
+    /// and free of deleted history. If the backup lacks a segment, any intact log qualifies, because it recomputes that.
     fn may_start_at_first_op(
         &self,
         log: &mut LogIterator,
@@ -423,15 +435,17 @@ impl Backup<'_> {
         let has_idle_checkpoints =
             ![StateMachineName::default(), StateMachineName::new(PlainLog::get_name())]
                 .contains(&name);
-        if !has_idle_checkpoints
-            || log.get_stored_state().trimmed_op > OpNumber(0)
-            || self.repository.open_checkpoint(checkpoint)?.get_history().get_lowest_stamp() > 0
+        let lacks_segment = !self.repository.catalog.missing_segments.is_empty();
+        let history = self.repository.open_checkpoint(checkpoint)?.get_history();
+        if log.get_stored_state().trimmed_op > OpNumber(0)
+            || !lacks_segment && (!has_idle_checkpoints || history.get_lowest_stamp() > 0)
         {
             return Ok(false);
         }
         let mut protocol = self.source.config.protocol.clone();
         self.source.config.storage.apply_to(&mut protocol);
-        let interval_bytes = protocol.checkpoint_interval_bytes;
+        let interval_bytes =
+            if lacks_segment { usize::MAX } else { protocol.checkpoint_interval_bytes };
         log.seek_to_op(OpNumber(1));
         let remaining_bytes = (0..checkpoint.head.op.0).try_fold(interval_bytes, |bytes, _| {
             bytes.checked_sub(log.next()?.ok()?.get_encoded_size())

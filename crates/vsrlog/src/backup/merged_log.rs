@@ -60,10 +60,12 @@ pub(super) struct MergedLog {
 
 impl MergedLog {
     /// Returns the chain with the highest viewstamp among those that have a checkpoint.
-    /// `checkpoints` has that of each source, unless it is unusable. `visit_entry` gets every intact entry.
+    /// `checkpoints` has that of each source, unless it is unusable. Each of `initial_checkpoints` counts if an entry
+    /// continues it. `visit_entry` gets every intact entry.
     pub(super) fn find_latest(
         sources: &mut [SourceLog],
         checkpoints: &[Option<CheckpointDescriptor>],
+        initial_checkpoints: &[CheckpointDescriptor],
         mut visit_entry: impl FnMut(&Entry),
     ) -> Result<Option<Self>, BackupError> {
         let mut next_entries = Vec::new();
@@ -88,7 +90,7 @@ impl MergedLog {
                 visit_entry(&entry);
                 let header = entry.get_header();
                 let chain = find_or_insert_chain(&mut chains, header.to_head(), index, || {
-                    Self::extend_parent(&parents, header, index)
+                    Self::extend_parent(&parents, initial_checkpoints, header, index)
                 });
                 if header.op <= source.entries.get_stored_state().commit {
                     chain.commit = header.op;
@@ -140,12 +142,21 @@ impl MergedLog {
     }
 
     /// Adds the op of `header` to the chain of `parents` that it continues, or else to an empty one.
-    fn extend_parent(parents: &[Self], header: &EntryHeader, source_index: usize) -> Self {
+    fn extend_parent(
+        parents: &[Self],
+        initial_checkpoints: &[CheckpointDescriptor],
+        header: &EntryHeader,
+        source_index: usize,
+    ) -> Self {
         // The first entry of a restored log has the checksum of its original parent, at another op.
-        let parent = parents.iter().find(|chain| {
-            chain.head.op + 1 == header.op && chain.head.checksum == header.parent_checksum
+        let is_parent =
+            |head: LogHead| head.op + 1 == header.op && head.checksum == header.parent_checksum;
+        let parent = parents.iter().find(|chain| is_parent(chain.head));
+        let mut chain = parent.cloned().unwrap_or_else(|| {
+            let initial = initial_checkpoints.iter().find(|checkpoint| is_parent(checkpoint.head));
+            let commit = initial.map(|checkpoint| checkpoint.head.op).unwrap_or_default();
+            Self { commit, checkpoints: Vec::from_iter(initial.copied()), ..Self::default() }
         });
-        let mut chain = parent.cloned().unwrap_or_default();
         match chain.extents.last_mut() {
             Some((ops, index)) if *index == source_index => *ops = *ops.start()..=header.op,
             _ => chain.extents.push((header.op..=header.op, source_index)),

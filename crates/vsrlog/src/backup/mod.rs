@@ -15,6 +15,7 @@ mod contents;
 mod copy;
 mod earlier_log;
 mod executables;
+mod initial_state;
 mod layout;
 mod merged_log;
 mod parallel;
@@ -161,6 +162,11 @@ pub enum BackupError {
     DuplicateReplica(PathBuf, PathBuf),
     #[error("no data directory has an intact checkpoint; restore a backup")]
     NoUsableSurvivor,
+    #[error(
+        "cannot read the embedded store in {}, and no other checkpoint is intact: {cause}",
+        data_directory.display()
+    )]
+    UnreadableStore { data_directory: PathBuf, cause: CheckpointError },
 }
 
 impl From<CheckpointError> for BackupError {

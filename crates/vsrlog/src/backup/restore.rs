@@ -22,6 +22,7 @@ use vsrlog_core::types::{Epoch, OpNumber, ReplicaId, StateMachineName};
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageError, format_directory};
 
 use super::executables::Executables;
+use super::initial_state::create_initial_rebase;
 use super::parallel::run_in_parallel;
 use super::retirement::{Markers, Retirement};
 use super::segment_loss::use_earlier_checkpoint;
@@ -416,9 +417,7 @@ pub(crate) fn write_initial_directory(
         .map_err(create_storage_error(path))?;
     let mut targets = Targets::open(config, [(replica, path)], state_machine)?;
     let chunks: Arc<dyn ChunkStore> = targets.0[0].0.chunks.clone();
-    let (empty, random) =
-        (CheckpointDescriptor::default(), u128::from_le_bytes(config.cluster_id.0) as u64);
-    let mut rebase = Rebase::new(Arc::clone(&chunks), empty, OpNumber(0), random)?;
+    let mut rebase = create_initial_rebase(config.cluster_id, Arc::clone(&chunks))?;
     targets.perform_write(&WriteOperation::ResetLog(rebase.start_log(None)))?;
     targets.perform_write(&WriteOperation::SaveCheckpoint(rebase.write_checkpoint(chunks)?))?;
     targets.finish_directories(create_membership(config, &[], Epoch(1))?, DurableState::default())

@@ -23,6 +23,7 @@ use vsrlog_storage::{DirectoryMetadata, StorageError};
 
 use super::earlier_log::{EarlierLog, find_first_omitted_op};
 use super::executables::Executables;
+use super::initial_state::InitialStates;
 use super::layout::{Layout, find_location};
 use super::merged_log::{MergedLog, SourceLog};
 use super::required_log::{
@@ -61,6 +62,7 @@ pub struct Survivors {
     source_directories: Vec<Survivor>,
     readers: Vec<LogReader>,
     log: MergedLog,
+    initial_states: InitialStates,
     gaps: OpGaps,
     /// The latest one that a directory has.
     membership: Membership,
@@ -91,7 +93,7 @@ impl Survivors {
     ) -> Result<Self, BackupError> {
         config.check_cluster_id()?;
         let (mut source_directories, mut readers) = (Vec::<Survivor>::new(), Vec::new());
-        let mut memberships = Vec::new();
+        let (mut memberships, mut store_error) = (Vec::new(), None);
         for path in data_directories {
             let to_error = create_storage_error(path);
             let mut reader = read_log(path).map_err(to_error)?;
@@ -113,7 +115,12 @@ impl Survivors {
                 }
                 None => {}
             }
-            reader.attach_store(path, &mut restore_state);
+            if let Some(cause @ CheckpointError::Fatal(_)) =
+                reader.attach_store(path, &mut restore_state)
+            {
+                store_error =
+                    Some(BackupError::UnreadableStore { data_directory: path.clone(), cause });
+            }
             // Any directory can supply a segment, so the best log counts even if its history is incomplete.
             let verification = reader.verify_live_data(true)?;
             source_directories.push(Survivor {
@@ -129,7 +136,12 @@ impl Survivors {
             readers.push(reader);
         }
         let chunks = read_directories(readers.iter().map(|reader| &reader.metadata), None)?;
+        let initial_states = InitialStates::compute(config.cluster_id)?;
+        let chunks = initial_states.add_chunks(chunks);
         let kept_op = readers.iter().map(|reader| reader.metadata.verdict.kept_op).max();
+        // A replay need not reach the state that `keep-state` has chosen.
+        let initial_checkpoints: &[_] =
+            if kept_op > Some(OpNumber(0)) { &[] } else { &initial_states.checkpoints };
         let mut checkpoints = Vec::new();
         for (source_directory, reader) in source_directories.iter().zip(&readers) {
             let checkpoint = reader.entries.get_stored_state().checkpoint;
@@ -140,10 +152,11 @@ impl Survivors {
         }
         let mut sources = list_sources(&source_directories, &mut readers);
         let mut proposed_memberships = Vec::new();
-        let log = MergedLog::find_latest(&mut sources, &checkpoints, |entry| {
-            proposed_memberships.extend(entry.find_membership());
-        })?;
-        let log = log.ok_or(BackupError::NoUsableSurvivor)?;
+        let log =
+            MergedLog::find_latest(&mut sources, &checkpoints, initial_checkpoints, |entry| {
+                proposed_memberships.extend(entry.find_membership());
+            })?;
+        let log = log.ok_or(store_error.unwrap_or(BackupError::NoUsableSurvivor))?;
         let checkpoint = log.checkpoints.last().expect("a selected log has a checkpoint");
         let gaps = OpGaps::load_from(chunks, checkpoint)?;
         // As in a view change, a log has every committed entry of a log with a lower viewstamp.
@@ -163,6 +176,7 @@ impl Survivors {
             source_directories,
             readers,
             log,
+            initial_states,
             gaps,
             membership,
             proposed_memberships,
@@ -264,7 +278,8 @@ impl Survivors {
         let (directory, archive) =
             (directory.as_ref(), SegmentObjects::open_archive(&self.config)?);
         let directories = self.readers.iter().map(|reader| &reader.metadata);
-        let chunks = read_directories(directories, archive.clone())?;
+        let chunks =
+            self.initial_states.add_chunks(read_directories(directories, archive.clone())?);
         self.create_retirement().check_directories()?;
         let checkpoints = self.log.checkpoints.clone();
         let marked_chunks = require_archive_marker(chunks.clone(), archive.clone());
