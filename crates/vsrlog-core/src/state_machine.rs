@@ -471,8 +471,8 @@ pub trait StateMachine {
     ///
     /// A committed request that needs lost data stops all replies, so the primary calls this before it admits a
     /// [selected](StateMachine::get_request_selector) request. While the data is [unavailable](CheckpointError::Unavailable),
-    /// the request's session waits and the call is repeated, so cache what has been read. If neither a member nor the
-    /// archive has the data, the request is [refused](ApplyContext::is_refused).
+    /// the request's session waits and the call is repeated, so cache what has been read. If the data is in the history, and neither a
+    /// member nor the archive has it, the request is [refused](ApplyContext::is_refused).
     fn check_request_data(
         &mut self,
         context: &ApplyContext,

@@ -3,9 +3,10 @@
 //! Nothing ever lists these directories, so opening a replica does not depend on their size.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use vsrlog_core::checkpoint::CheckpointError;
 use vsrlog_core::history_store::{INVENTORY_FILE_NUMBER, STAGED_FILE_FLAG, SegmentFiles};
@@ -35,12 +36,33 @@ pub fn format_history_file_name(number: u64) -> String {
 
 /// The [`SegmentFiles`] of a data directory.
 pub(crate) struct HistoryFiles {
-    pub(crate) disk: Arc<dyn Disk>,
+    disk: Arc<dyn Disk>,
     /// The same disk without access to the reserve.
-    pub(crate) plain_disk: Arc<dyn Disk>,
+    plain_disk: Arc<dyn Disk>,
+    /// The number of a segment and the index of a block, for each block whose last read has failed.
+    unreadable_blocks: Mutex<BTreeSet<(u64, u64)>>,
 }
 
 impl HistoryFiles {
+    pub(crate) fn new(disk: Arc<dyn Disk>, plain_disk: Arc<dyn Disk>) -> Self {
+        Self { disk, plain_disk, unreadable_blocks: Mutex::default() }
+    }
+
+    fn lock_unreadable_blocks(&self) -> MutexGuard<'_, BTreeSet<(u64, u64)>> {
+        self.unreadable_blocks.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Records that of the `blocks` of file `number`, exactly those at `unreadable_indexes` have read errors.
+    fn record_read(&self, number: u64, blocks: Range<u64>, unreadable_indexes: &[u64]) {
+        // The inventory and a staged file are not read again until they are intact, and are no segment's last copy.
+        if number < STAGED_FILE_FLAG {
+            let mut unreadable = self.lock_unreadable_blocks();
+            let keys = (number, blocks.start)..(number, blocks.end);
+            unreadable.extract_if(keys, |_| true).for_each(drop);
+            unreadable.extend(unreadable_indexes.iter().map(|&index| (number, index)));
+        }
+    }
+
     /// Does nothing if the file `name` is missing or too short.
     fn write_part(
         &self,
@@ -82,12 +104,20 @@ impl SegmentFiles for HistoryFiles {
         let end = blocks.end.min(count_blocks(&*self.disk, &name)? as usize);
         for start in (blocks.start..end).step_by(MAX_IO_BLOCK_COUNT) {
             let part = reserve_blocks(&mut buffer, MAX_IO_BLOCK_COUNT.min(end - start));
-            read_surviving_blocks(&*self.disk, &name, start as u64, part)?;
+            let indexes = read_surviving_blocks(&*self.disk, &name, start as u64, part)?;
+            self.record_read(number, start as u64..(start + part.len()) as u64, &indexes);
             bytes.extend_from_slice(part.as_bytes());
         }
         BUFFER.set(buffer);
+        if end < blocks.end {
+            self.record_read(number, end.max(blocks.start) as u64..u64::MAX, &[]);
+        }
         bytes.resize(blocks.len() * BLOCK_SIZE, 0);
         Ok(bytes)
+    }
+
+    fn has_read_errors(&self) -> bool {
+        !self.lock_unreadable_blocks().is_empty()
     }
 
     fn write_blocks(
@@ -120,6 +150,7 @@ impl SegmentFiles for HistoryFiles {
     fn delete_segment(&self, number: u64) -> Result<(), CheckpointError> {
         let name = format_history_file_name(number);
         let result = delete_if_present(&*self.disk, &name);
+        self.record_read(number, 0..u64::MAX, &[]);
         Ok(result.map_err(StorageError::from_io("delete", &name))?)
     }
 }

@@ -97,7 +97,7 @@ impl DirectoryMetadata {
                 .unwrap_or_default(),
             identity: superblock.map(|superblock| superblock.identity),
             chunks: Arc::new(chunks),
-            segments: Arc::new(HistoryFiles { plain_disk: Arc::clone(&disk), disk }),
+            segments: Arc::new(HistoryFiles::new(Arc::clone(&disk), disk)),
             has_all_superblock_copies: files.has_all_copies(),
             has_all_index_copies,
         })

@@ -53,8 +53,12 @@ pub(super) fn list_notes(history: &HistoryStatus) -> Vec<String> {
     }
     if let Some(number) = history.first_lost_number {
         let count = history.lost_segment_count;
+        let state = match history.is_loss_unconfirmed {
+            true => "cannot be read, although a silent member or a failing disk may have them",
+            false => "have no intact copy left",
+        };
         notes.push(format!(
-            "error: {count} segments of the history have no intact copy left; the first is {number:012x}"
+            "error: {count} segments of the history {state}; the first is {number:012x}"
         ));
     }
     if let count @ 1.. = history.damaged_object_count {

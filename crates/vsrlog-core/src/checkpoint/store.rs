@@ -123,7 +123,7 @@ pub trait ChunkStore: Send + Sync {
     }
 
     /// Returns whether `id`, which a read has found unavailable, is part of a segment of the history that
-    /// neither a peer nor the archive can repair. Does no I/O.
+    /// every member and the archive are known to lack. Does no I/O.
     fn is_lost(&self, id: ChunkId) -> bool {
         let _ = id;
         false

@@ -36,6 +36,11 @@ pub trait SegmentFiles: Send + Sync {
     /// Reads `blocks` of file `number`. Missing and unreadable blocks have arbitrary content.
     fn read_blocks(&self, number: u64, blocks: Range<usize>) -> Result<Vec<u8>, CheckpointError>;
 
+    /// Returns whether the last read of any block of an existing file has failed. Does no I/O.
+    fn has_read_errors(&self) -> bool {
+        false
+    }
+
     /// Durably writes the whole blocks `bytes`. Does nothing if file `number` is missing or too short.
     fn write_blocks(
         &self,
@@ -91,6 +96,8 @@ pub(super) struct SharedState {
     /// The numbers of the segments that should be in `inventory.local` or the archive, and failed a read.
     pub(super) damaged: BTreeSet<u64>,
     pub(super) damaged_in_archive: BTreeSet<u64>,
+    /// The last [`HistoryCommand::confirmed_losses`](super::HistoryCommand).
+    pub(super) confirmed_losses: BTreeSet<u64>,
     /// The segments that this process has last written whole.
     pub(super) written: VecDeque<SegmentId>,
     /// Whether the last read of the archive for a reader or a copy has failed.
@@ -134,6 +141,11 @@ impl SharedState {
         self.inventory.insert_lost(number);
         self.record_damaged_object(number);
         self.record_damaged_file(number);
+    }
+
+    /// Returns whether segment `number` is lost, and nothing unreachable or unreadable may have its missing block.
+    pub(super) fn is_loss_confirmed(&self, number: u64) -> bool {
+        self.inventory.lost.contains(&number) && self.confirmed_losses.contains(&number)
     }
 
     /// Records that the file of segment `number` needs repair, if the replica counts it as held.
@@ -531,8 +543,7 @@ impl ChunkStore for TieredStore {
     }
 
     fn is_lost(&self, id: ChunkId) -> bool {
-        id.find_segment_number()
-            .is_some_and(|number| self.lock_state().inventory.lost.contains(&number))
+        id.find_segment_number().is_some_and(|number| self.lock_state().is_loss_confirmed(number))
     }
 
     fn find_external_store(&self) -> Option<&ExternalChunkStore> {

@@ -26,6 +26,8 @@ pub struct HistorySummary {
     pub damaged_object_end: u64,
     /// Whether a segment whose file the sender keeps has a block that it could read nowhere.
     pub has_lost_segments: bool,
+    /// Whether the last read of a block of the sender's segments failed. Its refusals then prove no loss.
+    pub has_read_errors: bool,
     /// Whether the sender is known to have all of its checkpoint's history, apart from evicted segments
     /// and lost blocks.
     pub is_complete: bool,
@@ -75,7 +77,8 @@ impl From<HistorySummary> for PackedHistorySummary {
             flags: u32::from(summary.is_complete)
                 | u32::from(summary.can_compute_segments) << 1
                 | u32::from(summary.has_lost_segments) << 2
-                | u32::from(summary.is_deletion_adopted) << 3,
+                | u32::from(summary.is_deletion_adopted) << 3
+                | u32::from(summary.has_read_errors) << 4,
         }
     }
 }
@@ -100,6 +103,7 @@ impl From<PackedHistorySummary> for HistorySummary {
             archived_end,
             archive_tag: packed.archive_tag,
             damaged_object_end,
+            has_read_errors: packed.flags & 16 != 0,
             is_deletion_adopted: packed.flags & 8 != 0,
             has_lost_segments: packed.flags & 4 != 0,
             is_complete: packed.flags & 1 != 0,
@@ -115,7 +119,7 @@ mod tests {
     #[test]
     fn packing_keeps_every_field() {
         let mut bytes: [u8; 56] = std::array::from_fn(|index| 255 - index as u8);
-        for flags in 0..16_u32 {
+        for flags in 0..32_u32 {
             bytes[52..].copy_from_slice(flags.as_bytes());
             let packed = PackedHistorySummary::read_from_bytes(&bytes).unwrap();
             assert_eq!(PackedHistorySummary::from(HistorySummary::from(packed)), packed);

@@ -97,6 +97,7 @@ impl Fixture {
             copy_check: None,
             has_fetch_failed: false,
             lost_number: None,
+            confirmed_losses: Default::default(),
         };
         let mut worker = HistoryWorker::new(self.store.clone());
         let mut events = (0..100).map(|_| worker.handle_command(&command, &mut drop));

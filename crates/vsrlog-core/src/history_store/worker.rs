@@ -6,7 +6,8 @@
 //! over for a while, so that it does not block the others.
 //!
 //! A segment with a block that no source has is *lost*. A replica that has its other blocks counts as its
-//! holder, exactly like the replicas on which it was damaged, so nothing waits for it but its readers.
+//! holder, exactly like the replicas on which it was damaged, so nothing waits for it but its readers. Those are told of
+//! the loss only once it is *confirmed*, because a silent member or a block with a read error may have the last copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -72,10 +73,13 @@ pub struct HistoryStatus {
     pub archived_bytes: Option<u64>,
     /// The number of segments on the replica's disk that are damaged and not yet repaired.
     pub damaged_segment_count: usize,
-    /// The number of segments with a part that neither a replica nor the archive has.
+    /// The number of segments with a part that neither the replicas that answer nor the archive can supply.
     pub lost_segment_count: u64,
     /// The number of the first of them, which is its file's name in hexadecimal.
     pub first_lost_number: Option<u64>,
+    /// Whether each of them may still be intact on a member that does not answer, or behind a read error.
+    #[serde(default)]
+    pub is_loss_unconfirmed: bool,
     /// The number of objects that it found missing or damaged in the archive, and has not yet replaced.
     pub damaged_object_count: usize,
     /// The error of its last request to the archive, if that failed.
@@ -119,6 +123,8 @@ pub struct HistoryCommand {
     pub(crate) has_fetch_failed: bool,
     /// The segment of such a block range, if the peers have lost it, and are not merely unreachable.
     pub(crate) lost_number: Option<u64>,
+    /// The segments of which every member has shown, at the last failed fetch, that it lacks a block.
+    pub(crate) confirmed_losses: BTreeSet<u64>,
 }
 
 /// How a step ended.
@@ -236,6 +242,9 @@ impl HistoryWorker {
         let is_local =
             command.worker_id == HistoryWorkerId::Local && command.root.count_segments() > 0;
         let has_archive = self.store.archive.is_some();
+        if is_local {
+            self.store.lock_state().confirmed_losses.clone_from(&command.confirmed_losses);
+        }
         if command.has_fetch_failed {
             // The task gets a second attempt, with the archive as its source.
             self.prefers_archive = is_local && has_archive && !self.prefers_archive;
@@ -373,6 +382,7 @@ impl HistoryWorker {
             archived_end: archive.archived_end.number,
             archive_tag: archive.tag,
             has_lost_segments: inventory.has_lost_segments() || !state.retained_numbers.is_empty(),
+            has_read_errors: self.store.files.has_read_errors(),
             damaged_object_end: last_damaged_object.map_or(0, |number| number + 1),
             is_complete: inventory.find_local_end(kept_range.start.number) >= root.count_segments()
                 && state.damaged.iter().all(|number| inventory.lost.contains(number)),
@@ -387,6 +397,8 @@ impl HistoryWorker {
             damaged_segment_count: state.damaged.len(),
             lost_segment_count: inventory.lost.iter().map(|range| range.end - range.start).sum(),
             first_lost_number: inventory.lost.first().map(|range| range.start),
+            is_loss_unconfirmed: !inventory.lost.is_empty()
+                && !state.confirmed_losses.iter().any(|&number| state.is_loss_confirmed(number)),
             damaged_object_count: state.damaged_in_archive.len(),
             ..Default::default()
         };

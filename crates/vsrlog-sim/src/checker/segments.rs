@@ -127,6 +127,10 @@ impl SegmentFiles for ObservedFiles {
         self.files.read_blocks(number, blocks)
     }
 
+    fn has_read_errors(&self) -> bool {
+        self.files.has_read_errors()
+    }
+
     /// A write that fails may have taken effect, so it counts too.
     fn write_blocks(
         &self,

@@ -1,9 +1,13 @@
 //! Segments of the history that every voter has lost, and files that a replica has forgotten.
 
-use vsrlog_sim::{A, ArchiveFaults, B, C, Cluster, ClusterOptions, HistoryOptions, Stage};
+use vsrlog_core::types::ReplicaId;
+use vsrlog_sim::{A, ArchiveFaults, B, C, Cluster, ClusterOptions, F, HistoryOptions, Stage};
 use vsrlog_storage::format_history_file_name;
 
-use crate::history::{commit_checkpoints, create_options, get_history};
+use crate::history::{
+    commit_checkpoints, create_options, find_record_segment, get_history, lose_block,
+    start_with_history,
+};
 use crate::script::*;
 
 /// Skipping the request needs the agreement of all members, because one of them may have applied it.
@@ -55,6 +59,52 @@ fn standby_repairs_the_segment_and_the_object_that_the_only_voter_has_declared_l
 
     assert!(cluster.list_objects().contains(&(segment, true)));
     assert_eq!(get_history(&cluster, A).lost_segment_count, 0);
+}
+
+/// Runs until `replica` counts a segment as lost, and then checks for a while that it does not confirm that.
+#[track_caller]
+fn assert_loss_is_unconfirmed(cluster: &mut Cluster, replica: ReplicaId) {
+    for _ in 0..16 {
+        assert!(!cluster.read_whole_history(replica));
+        cluster.run_for_timeouts(16);
+        let history = get_history(cluster, replica);
+        assert!(history.lost_segment_count == 0 || history.is_loss_unconfirmed, "{cluster}");
+    }
+    assert!(get_history(cluster, replica).lost_segment_count > 0);
+}
+
+fn has_confirmed_loss(cluster: &Cluster) -> bool {
+    let history = get_history(cluster, A);
+    history.lost_segment_count == 1 && !history.is_loss_unconfirmed
+}
+
+#[test]
+fn loss_is_confirmed_only_once_the_silent_member_lacks_the_block_too() {
+    let (mut cluster, _) = start_with_history(create_options(false));
+    lose_block(&mut cluster, &ALL);
+    cluster.isolate_replicas(&[F]);
+    assert_loss_is_unconfirmed(&mut cluster, A);
+
+    cluster.restore_links();
+
+    cluster.wait_until(has_confirmed_loss);
+}
+
+#[test]
+fn read_error_of_any_member_confirms_no_loss() {
+    for (zones, unreadable_replica) in [(vec![0], A), (vec![0, 1, 2], A), (vec![0, 1, 2], C)] {
+        let replicas = &ALL[..zones.len()];
+        let (mut cluster, _) =
+            start_with_history(ClusterOptions { zones, ..create_options(false) });
+        let name = format_history_file_name(find_record_segment(&cluster).number);
+        lose_block(&mut cluster, replicas);
+        cluster.get_disk(unreadable_replica).mark_unreadable(&name, 0);
+        assert_loss_is_unconfirmed(&mut cluster, A);
+
+        cluster.get_disk(unreadable_replica).get_memory().corrupt_unreadable_blocks();
+
+        cluster.wait_until(has_confirmed_loss);
+    }
 }
 
 /// A replayed checkpoint leaves such a file if the disk loses the write that lowers `unlinked_end`.

@@ -213,8 +213,13 @@ fn log_history_changes(previous: &ReplicaStatus, status: &ReplicaStatus) {
     if history.damaged_segment_count > 0 && previous.damaged_segment_count == 0 {
         tracing::warn!(replica, "found damaged segments of the history; repairing them");
     }
-    if history.lost_segment_count > previous.lost_segment_count {
-        let segment_count = history.lost_segment_count;
+    let segment_count = history.lost_segment_count;
+    let has_new_loss = segment_count > previous.lost_segment_count;
+    if history.is_loss_unconfirmed && has_new_loss {
+        tracing::error!(replica, segment_count, "segments of the history cannot be read");
+    } else if !history.is_loss_unconfirmed
+        && (has_new_loss || previous.is_loss_unconfirmed && segment_count > 0)
+    {
         tracing::error!(replica, segment_count, "segments of the history have no intact copy left");
     }
     if history.damaged_object_count > 0 && previous.damaged_object_count == 0 {

@@ -4,7 +4,7 @@
 //! the first chunks that it lacks, so the primary repeats it between those retries until it has fetched them all.
 //!
 //! No timeout proves a loss. A request is refused only if every other member has just said that it lacks the
-//! chunk, and the archive cannot supply it. A read error looks like a missing chunk, so it must also persist.
+//! chunk, and the loss of its segment is confirmed. A misread looks like damage, so the failure must also persist.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,7 +21,7 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The shortest pause after a repeated check. It lasts at least as long as that check, which leaves half of
 /// the executor's time to committed entries.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
-/// A request is checked for at least this long before its refusal, because a read error may be transient.
+/// A request is checked for at least this long before its refusal, because a misread may be transient.
 const MIN_FAILURE_DURATION: Duration = Duration::from_secs(1);
 /// For this long after a refusal, the next one needs no such wait.
 const REFUSAL_RETENTION: Duration = Duration::from_secs(60);
@@ -79,10 +79,7 @@ impl AwaitedData {
             || index.is_some_and(|index| {
                 now - self.requests[index].first_attempt_at >= MIN_FAILURE_DURATION
             });
-        // The archive has only segments.
-        let is_lost = is_persistent
-            && (is_segment_lost || !chunk.is_block_range())
-            && other_members.iter().all(lacks_chunk);
+        let is_lost = is_persistent && is_segment_lost && other_members.iter().all(lacks_chunk);
         if is_lost {
             self.last_refusal_at = Some(now);
         }
@@ -144,7 +141,7 @@ mod tests {
 
     fn create_request() -> (Body, FailedRead) {
         let (body, chunk) = (Body::new("request"), ChunkId::compute(b"chunk"));
-        let failed_read = FailedRead { request: body.get_checksum(), chunk, is_lost: false };
+        let failed_read = FailedRead { request: body.get_checksum(), chunk, is_lost: true };
         (body, failed_read)
     }
 
@@ -175,11 +172,11 @@ mod tests {
         assert_eq!(refusals, [false, false, true, true, false]);
     }
 
-    /// Known bug: a read error that lasts for a second counts as a loss.
     #[test]
-    #[should_panic(expected = "intact data is refused")]
     fn sole_member_refuses_no_request_for_a_longer_transient_read_error() {
         let (mut awaited, (body, failed_read)) = (AwaitedData::default(), create_request());
+        // A read error confirms no loss.
+        let failed_read = FailedRead { is_lost: false, ..failed_read };
         for time_s in 0..5 {
             let now = Instant(0) + Duration::from_secs(time_s);
             let is_lost = awaited.record_attempt(&body, failed_read, ReplicaSet::default(), now);

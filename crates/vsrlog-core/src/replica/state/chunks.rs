@@ -104,6 +104,11 @@ impl ChunkFetcher {
         self.refusals.iter().filter_map(|(id, &sources)| Some((id.find_segment_number()?, sources)))
     }
 
+    /// Returns whether `source` has said that it lacks the missing block range `id`.
+    pub(super) fn has_refused(&self, id: ChunkId, source: ReplicaId) -> bool {
+        self.refusals.get(&id).is_some_and(|sources| sources.contains(source))
+    }
+
     /// Returns for how long chunks have been missing and none has been stored.
     pub(in crate::replica) fn get_idle_time(&self, now: Instant) -> Duration {
         if self.missing.is_empty() { Duration::ZERO } else { now - self.progress_at }

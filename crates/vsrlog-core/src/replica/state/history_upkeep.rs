@@ -1,6 +1,6 @@
 //! Drives the [`HistoryWorker`](crate::history_store::HistoryWorker)s.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +24,8 @@ const ERROR_TIMEOUTS: u32 = 16;
 const WORKER_WINDOW_DIVISOR: usize = 4;
 /// The most chunks and block ranges that are fetched for readers at a time.
 const MAX_DEMANDED_COUNT: usize = 256;
+/// Beyond this number, the lowest confirmed loss is forgotten until the next failed fetch of its segment.
+const MAX_CONFIRMED_LOSS_COUNT: usize = 1024;
 
 #[derive(Clone, Debug, Default)]
 struct WorkerState {
@@ -49,6 +51,7 @@ pub(in crate::replica) struct HistoryUpkeep {
     workers: [WorkerState; HistoryWorkerId::ALL.len()],
     /// What readers wait for. They give up, and what they ask for may have been freed everywhere.
     demanded: ChunkFetcher,
+    confirmed_losses: BTreeSet<u64>,
     pub(in crate::replica) summary: HistorySummary,
     status: HistoryStatus,
     archive_error: Option<String>,
@@ -119,6 +122,38 @@ impl HistoryUpkeep {
                 .then_some(number)
         })
     }
+
+    /// Records for each segment that the failed `fetcher` lacks whether its loss is certain enough to tell a client.
+    ///
+    /// That needs the refusal of every member, and none may have read errors. A member refuses an evicted segment without
+    /// reading the archive, so it must also have found an object damaged. Otherwise this replica may have misread it.
+    fn update_confirmed_losses(&mut self, context: &StepContext, fetcher: &ChunkFetcher) {
+        let is_absent_everywhere = |id: ChunkId, number: u64| {
+            let lacks_block = |member| {
+                let mut histories = context.iter_peer_histories();
+                histories.find(|&(replica, _)| replica == member).is_some_and(|(_, summary)| {
+                    fetcher.has_refused(id, member)
+                        && !summary.has_read_errors
+                        && (number >= summary.evicted_end || number < summary.damaged_object_end)
+                })
+            };
+            let members = context.consensus.get_membership().iter_replicas();
+            !self.summary.has_read_errors
+                && members.filter(|&member| member != context.id).all(lacks_block)
+        };
+        let missing = fetcher.iter_missing().filter_map(|id| Some((id, id.find_segment_number()?)));
+        let (confirmed, unconfirmed): (Vec<_>, Vec<_>) =
+            missing.partition(|&(id, number)| is_absent_everywhere(id, number));
+        for (_, number) in unconfirmed {
+            self.confirmed_losses.remove(&number);
+        }
+        for (_, number) in confirmed {
+            if self.confirmed_losses.len() == MAX_CONFIRMED_LOSS_COUNT {
+                self.confirmed_losses.pop_first();
+            }
+            self.confirmed_losses.insert(number);
+        }
+    }
 }
 
 impl StateManager {
@@ -138,7 +173,11 @@ impl StateManager {
             event.worker_id != HistoryWorkerId::Local && event.outcome == StepOutcome::Progressed;
         if let Some(report) = event.report {
             has_archive_work |= report.0.lineage != history.summary.lineage;
+            let had_losses = history.status.lost_segment_count > 0;
             (history.summary, history.status) = report;
+            if history.status.lost_segment_count == 0 && had_losses {
+                history.confirmed_losses.clear();
+            }
             history.is_outdated &= !is_current || history.is_restoring;
         }
         if event.has_reached_archive {
@@ -200,6 +239,8 @@ impl StateManager {
             if advance_fetcher(context, actions, &mut fetcher, context.config.transfer_window_bytes)
             {
                 self.history.demanded = fetcher;
+            } else {
+                self.history.update_confirmed_losses(context, &fetcher);
             }
         }
         if self.history.has_segments() {
@@ -281,6 +322,7 @@ impl StateManager {
             if advance_fetcher(context, actions, &mut fetcher, window_bytes) {
                 return self.history.workers[index].fetcher = fetcher;
             }
+            self.history.update_confirmed_losses(context, &fetcher);
             self.history.workers[index].has_fetch_failed = true;
             self.history.workers[index].lost_number =
                 self.history.find_lost_segment(context, &fetcher);
@@ -334,6 +376,7 @@ impl StateManager {
                 .and_then(|(worker_id, check)| (worker_id == name).then_some(check)),
             has_fetch_failed,
             lost_number,
+            confirmed_losses: self.history.confirmed_losses.clone(),
             root: Arc::clone(&root),
         };
         let worker = &mut self.history.workers[index];
