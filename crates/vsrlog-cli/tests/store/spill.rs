@@ -1,5 +1,7 @@
 //! Small requests whose changes exceed the memory limit.
 
+mod old_checkpoints;
+
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use super::manifest::{Manifest, Section};
 use super::{Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore};
-use crate::store::{KeyValueStore, SpillFile, SpillFileFactory};
+use crate::store::{KeyValueStore, PageSources, SpillFile, SpillFileFactory};
 
 /// Supplies the external chunks of one checkpoint.
 pub(crate) trait ChunkSource: Send + Sync {
@@ -59,6 +59,7 @@ pub struct ExternalChunkStore {
     provide_store: Box<StoreProvider>,
     store: OnceLock<Arc<dyn KeyValueStore>>,
     sources: ChunkSources,
+    pub(crate) page_sources: PageSources,
     pub(crate) create_spill_file: Option<SpillFileFactory>,
     pub(crate) run_task: Option<Box<TaskRunner>>,
 }
@@ -77,6 +78,7 @@ impl ExternalChunkStore {
             provide_store: Box::new(provide_store),
             store: OnceLock::new(),
             sources: ChunkSources::default(),
+            page_sources: PageSources::default(),
             create_spill_file: None,
             run_task: None,
         }
@@ -88,6 +90,16 @@ impl ExternalChunkStore {
         create_file: impl Fn() -> io::Result<Box<dyn SpillFile>> + Send + Sync + 'static,
     ) -> Self {
         Self { create_spill_file: Some(Arc::new(create_file)), ..self }
+    }
+
+    /// Sets the source of the files for the replaced pages of checkpoints that a peer or a backup still needs. Without one,
+    /// such a checkpoint keeps its snapshot of the store. An append, even an empty one, should fail if space is short.
+    pub fn with_page_files(
+        mut self,
+        create_file: impl Fn() -> io::Result<Box<dyn SpillFile>> + Send + Sync + 'static,
+    ) -> Self {
+        self.page_sources.create_file = Some(Box::new(create_file));
+        self
     }
 
     /// Lets `run_task` speed up a checkpoint's hashing. It may call its argument on any number of threads, or on none.

@@ -7,7 +7,7 @@
 //! | From [`CHANGES_KEY`] | The changes since the previous checkpoint |
 //! | External | The pages |
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -22,10 +22,7 @@ use super::page::{Page, encode_entry};
 use super::page_update::PageUpdater;
 use super::restore::import_pages;
 use super::shared::{Digest, MARKER_KEY, SharedStore, convert_error};
-use crate::checkpoint::{
-    CheckpointError, CheckpointWriter, ChunkId, ChunkSource, ChunkStore, ExternalChunkStore,
-    MAX_CHUNK_SIZE,
-};
+use crate::checkpoint::{CheckpointError, CheckpointWriter, ChunkId, ChunkStore, MAX_CHUNK_SIZE};
 
 pub(super) const HEADER_KEY: u128 = 0;
 pub(super) const INDEX_KEY: u128 = 1 << 64;
@@ -116,7 +113,10 @@ impl Version {
             write_change_chunks(&changes, writer)
         })?;
         writer.set_external_chunks(pages.iter().flat_map(|page| &page.chunks).copied());
-        Ok(Self { store: self.store.clone(), header, pages, snapshot, changes }.attach_to(chunks))
+        let version =
+            Self { store: self.store.clone(), header, pages, snapshot, changes }.attach_to(chunks);
+        version.release_old_snapshots(chunks)?;
+        Ok(version)
     }
 
     /// Makes the store hold this state, and returns a snapshot of it.
@@ -164,7 +164,7 @@ impl Version {
         self,
         chunks: &dyn ChunkStore,
     ) -> Result<(), CheckpointError> {
-        let header_id = ChunkId::compute(self.header.as_bytes());
+        let header_id = self.compute_header_id();
         let Some(external) =
             chunks.find_external_store().filter(|store| !store.contains_source(header_id))
         else {
@@ -184,16 +184,13 @@ impl Version {
         Ok(())
     }
 
-    fn attach_pages(self: Arc<Self>, indexes: Vec<usize>, external: &ExternalChunkStore) {
-        let is_complete = indexes.len() == self.pages.len();
-        let page_indexes = (indexes.into_iter())
-            .flat_map(|index| self.pages[index].chunks.iter().map(move |&id| (id, index)))
-            .collect();
-        let header_id = ChunkId::compute(self.header.as_bytes());
-        external.attach_source(
-            header_id,
-            Arc::new(PageSource { version: self, page_indexes, is_complete }),
-        );
+    pub(super) fn compute_header_id(&self) -> ChunkId {
+        ChunkId::compute(self.header.as_bytes())
+    }
+
+    /// Returns the number of checkpoints up to this one.
+    pub(super) fn get_number(&self) -> u64 {
+        self.header.number.get()
     }
 }
 
@@ -213,30 +210,4 @@ fn write_change_chunks(
         bytes.drain(..bytes.len() / MAX_CHUNK_SIZE * MAX_CHUNK_SIZE);
     }
     if bytes.is_empty() { Ok(()) } else { writer.write_chunk(chunk_key, &bytes) }
-}
-
-struct PageSource {
-    version: Arc<Version>,
-    page_indexes: HashMap<ChunkId, usize>,
-    is_complete: bool,
-}
-
-impl ChunkSource for PageSource {
-    fn contains_chunk(&self, id: ChunkId) -> bool {
-        self.page_indexes.contains_key(&id)
-    }
-
-    fn is_complete(&self) -> bool {
-        self.is_complete
-    }
-
-    fn read_chunk(&self, id: ChunkId) -> Result<Bytes, CheckpointError> {
-        let (version, index) = (&self.version, self.page_indexes[&id]);
-        let bytes = version
-            .read_page(&*version.snapshot, &[&version.changes], index)
-            .map_err(convert_error)?;
-        let earlier_chunks = version.pages[index].chunks.iter().take_while(|&&other| other != id);
-        let offset = earlier_chunks.count() * MAX_CHUNK_SIZE;
-        Ok(bytes.slice(offset..offset + id.size as usize))
-    }
 }

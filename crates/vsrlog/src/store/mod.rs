@@ -59,6 +59,7 @@ pub(crate) fn add_embedded_store(
         })
     });
     let chunks = chunks.with_task_runner(move |task| catch_up.run_task(task));
-    let data_directory = data_directory.to_owned();
+    let (page_directory, data_directory) = (data_directory.to_owned(), data_directory.to_owned());
+    let chunks = chunks.with_page_files(move || spill_file::create_page_file(&page_directory));
     Arc::new(chunks.with_spill_files(move || spill_file::create_spill_file(&data_directory)))
 }
