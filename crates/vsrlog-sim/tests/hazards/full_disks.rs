@@ -26,6 +26,14 @@ fn start_with_zones(zones: &[u8]) -> (Cluster, ClientId) {
 /// Starts a cluster whose history has one checkpoint. Its archive, if it has one, is down. Automatic demotion would
 /// hide a stall.
 fn start_with_history_options(zones: &[u8], history: HistoryOptions) -> (Cluster, ClientId) {
+    start_with_edited_options(zones, history, |_| {})
+}
+
+fn start_with_edited_options(
+    zones: &[u8],
+    history: HistoryOptions,
+    edit_options: impl FnOnce(&mut ClusterOptions),
+) -> (Cluster, ClientId) {
     let limits =
         HistoryLimits { segment_bytes: 16 << 10, node_item_count: 16, root_item_count: 32 };
     let budget_bytes = history.has_archive.then_some(BUDGET_BYTES);
@@ -34,6 +42,7 @@ fn start_with_history_options(zones: &[u8], history: HistoryOptions) -> (Cluster
     options.protocol.demotion_timeout_ms = 0;
     options.protocol.history_budget_bytes = budget_bytes;
     (options.storage.segment_size, options.storage.log_retention) = (64 << 10, 0);
+    edit_options(&mut options);
     let (mut cluster, _) = start_with_options(options);
     cluster.set_archive_faults(ArchiveFaults { error_probability: 1.0, ..Default::default() });
     let client = cluster.add_client();
@@ -391,6 +400,34 @@ fn backup_whose_checkpoint_does_not_fit_answers_reads_from_a_transferred_one() {
     let read = cluster.start_read(client, C);
     cluster.run_for_timeouts(4);
     assert!(matches!(cluster.get_result(read), Some(Ok(_))), "{cluster}");
+}
+
+#[test]
+fn full_backup_follows_the_deletion_of_a_single_peer_only_with_verified_logic() {
+    for has_verified_logic in [true, false] {
+        let history = HistoryOptions { resident_count: 0, ..Default::default() };
+        let (mut cluster, client) = start_with_edited_options(&[0, 1, 2], history, |options| {
+            options.protocol.checks_replay = true;
+            options.protocol.has_verified_logic = has_verified_logic;
+        });
+        // The records of these small requests exceed the reserve.
+        cluster.commit_requests(client, 800);
+        let checkpoint = cluster.get_status(C).checkpoint;
+        cluster.stall_stage(C, Stage::Checkpoint);
+        request_checkpoint(&mut cluster);
+        delete_history(&mut cluster);
+        cluster.crash_replica(B);
+        // No transfer can bring a checkpoint with the deletion.
+        cluster.drop_packets(match_packets!(Payload::Chunk(..)));
+
+        take_free_space(&cluster, C);
+        cluster.resume_stage(C, Stage::Checkpoint);
+
+        let has_deleted = cluster
+            .run_until(RECOVERY_TIMEOUT, |cluster| !cluster.list_segment_files(C).contains(&0));
+        assert_eq!(has_deleted, has_verified_logic, "{cluster}");
+        assert_eq!(cluster.get_status(C).checkpoint, checkpoint);
+    }
 }
 
 #[test]

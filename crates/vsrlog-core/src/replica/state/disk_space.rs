@@ -258,11 +258,13 @@ impl StateManager {
     ///
     /// A replication quorum may then be unable to save the deletion before this replica has freed its segments. The
     /// peer's checkpoint must be in the committed part of this log, so the executor will apply the same deletion.
+    /// That holds only for logic that is known to be deterministic, because nothing has compared that checkpoint.
     pub(super) fn get_unapplied_deleted_end(&self, context: &StepContext) -> u64 {
         let is_blocked = self.disk_space.is_quorum_full
             && self.disk_space.own.disk == DiskState::Exhausted
             && self.checkpoints.is_job_blocked();
-        if !is_blocked || self.determinism.find_divergence().is_some() {
+        let is_deterministic = !context.config.checks_replay || context.config.has_verified_logic;
+        if !is_blocked || !is_deterministic || self.determinism.find_divergence().is_some() {
             return 0;
         }
         let unsaved_ops = context.consensus.get_log().get_checkpoint().head.op + 1
