@@ -1,6 +1,6 @@
 """The power fails during an unacknowledged log write of two blocks, which stay unreadable until they are overwritten.
 
-The replica should restart without that write.
+The replica should restart without that write, at the latest with `--discard-unreadable-tail`.
 CONTROL=1 leaves random bytes in the blocks instead.
 """
 
@@ -24,7 +24,7 @@ def check_restart():
             log.append(b"unacknowledged")
     wait_until(lambda: not cluster.is_running(0), 5, "the write did not start")
     print(cluster.read_event(0))
-    for arguments in [], ["--trust-disk"]:
+    for arguments in [], ["--discard-unreadable-tail"]:
         cluster.cut_power()
         cluster.start_with_faulty_disk(0, *arguments)
         wait_until(
@@ -33,9 +33,12 @@ def check_restart():
             "no result",
         )
         if cluster.is_running(0):
-            return f"the log is {cluster.run_command('tail').stdout.split()}"
+            records = cluster.run_command("tail").stdout.split()
+            if records != ["first"]:
+                raise ProductFault(f"the log is {records}")
+            return f"the log is {records}"
     raise ProductFault(
-        f"each start exits, also with --trust-disk: {cluster.read_log(0).splitlines()[-1]}"
+        f"each start exits, also with --discard-unreadable-tail: {cluster.read_log(0).splitlines()[-1]}"
     )
 
 

@@ -22,7 +22,8 @@ pub enum StorageError {
     #[error(
         "cannot read block {block} of {name}, which may hold the only copy of acknowledged data; nothing was \
          discarded, so start the replica again once the device is readable. If the error is permanent and \
-         the other replicas are intact, move the data directory away to recover it from them"
+         the other replicas are intact, move the data directory away to recover it from them. Otherwise \
+         `start --discard-unreadable-tail` discards a write to the log that a power loss has left unreadable"
     )]
     UnreadableBlock { name: String, block: u64 },
     #[error(

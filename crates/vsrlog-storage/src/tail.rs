@@ -7,11 +7,13 @@ use std::collections::BTreeSet;
 
 use crate::disk::Disk;
 use crate::error::StorageError;
+use crate::open::list_storage_files;
 use crate::record::RecordHeader;
-use crate::scan::{SegmentFile, read_block};
-use crate::segment::Position;
+use crate::recovery::list_segments;
+use crate::scan::{SegmentFile, read_block, scan_log_after_base};
+use crate::segment::{Position, write_zeros};
 use crate::stamp::has_content;
-use crate::superblock::SyncPoint;
+use crate::superblock::{SuperblockFiles, SyncPoint};
 
 /// What follows the last record that a scan kept.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,4 +55,26 @@ pub(crate) fn classify_tail(
         .range(blocks)
         .next()
         .map_or(Tail::Torn, |&position| Tail::Unreadable(position)))
+}
+
+/// Overwrites the unreadable blocks after the last intact record if they keep `disk` from opening, and returns their number.
+///
+/// A power loss can leave the blocks of an unacknowledged write unreadable. An acknowledged write with read errors looks
+/// the same, and is then lost as in a rollback of this disk, so only an operator may decide this.
+pub fn discard_unreadable_tail(disk: &dyn Disk) -> Result<usize, StorageError> {
+    let (superblock_files, Some(superblock)) = SuperblockFiles::read_copies(disk)? else {
+        return Ok(0);
+    };
+    // An unreadable copy may have a later sync point.
+    superblock_files.check_readable()?;
+    let segments = list_segments(disk, &list_storage_files(disk)?)?;
+    let log = scan_log_after_base(disk, &segments, superblock.salt, &superblock.sync_point)?;
+    if log.is_sync_point_stale || !matches!(log.tail, Tail::Unreadable(_)) {
+        return Ok(0);
+    }
+    let blocks = Vec::from_iter(log.unreadable_blocks.iter().filter(|&&block| block >= log.end));
+    for &&Position { segment, block } in &blocks {
+        write_zeros(disk, segment, block..block + 1)?;
+    }
+    Ok(blocks.len())
 }

@@ -118,6 +118,7 @@ pub mod storage {
     pub use vsrlog_core::history_store::HistoryVerification;
     pub use vsrlog_storage::{
         BLOCK_SIZE, Block, CHUNK_FILE_NAME, Disk, FileDisk, ReplicaIdentity, StorageError,
+        discard_unreadable_tail,
     };
 }
 

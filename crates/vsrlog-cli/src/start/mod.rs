@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tokio::task::spawn_blocking;
 use vsrlog::formation::{wait_for_compatible_peer, wait_for_formation};
+use vsrlog::storage::{FileDisk, discard_unreadable_tail};
 use vsrlog::{Config, Replica, ReplicaId, ReplicaOptions, StateMachine};
 
 use self::endpoint::{Endpoint, EndpointArguments};
@@ -36,6 +37,10 @@ pub struct Arguments {
     /// Confirm that a data directory of release 0.1.0 belongs to this program, if its content cannot show that.
     #[arg(long)]
     adopt_directory: bool,
+    /// Discard the last write to the log if its blocks are unreadable, as a power loss can leave them. Use it
+    /// for one start, and only if the error is permanent, because that write may have been acknowledged.
+    #[arg(long)]
+    discard_unreadable_tail: bool,
     #[command(flatten)]
     process: ProcessArguments,
 }
@@ -57,6 +62,13 @@ pub(crate) fn run_command<S: StateMachine + Send + 'static>(
     // Loading the configuration warns of removed keys.
     install_logger(SERVER_LOG_FILTER);
     let (config, id) = (arguments.config.load_config()?, ReplicaId(arguments.replica));
+    // The start itself reports an unknown id.
+    if arguments.discard_unreadable_tail
+        && let Some(replica) = config.replicas.get(id.to_index())
+    {
+        let block_count = discard_unreadable_tail(&FileDisk::open(&replica.data_directory)?)?;
+        tracing::warn!(block_count, "discarded the unreadable blocks at the end of the log");
+    }
     let options = ReplicaOptions {
         trust_disk: arguments.trust_disk,
         adopt_directory: arguments.adopt_directory,

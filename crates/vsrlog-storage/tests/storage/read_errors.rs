@@ -7,7 +7,7 @@ use vsrlog_core::types::Checksum;
 use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk};
 use vsrlog_storage::{
     Block, CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, Disk, LogIterator, SUPERBLOCK_FILE_NAMES,
-    Storage, StorageError,
+    Storage, StorageError, discard_unreadable_tail,
 };
 
 use crate::fixture::*;
@@ -75,6 +75,22 @@ fn read_only_scans_do_not_end_at_an_unreadable_tail() {
         let result = open_log(Arc::clone(&fixture.disk) as _);
         assert!(matches!(result, Err(StorageError::UnreadableBlock { .. })));
     }
+}
+
+#[test]
+fn discarding_an_unreadable_tail_keeps_all_earlier_records() {
+    let mut fixture = create_directory();
+    let name = fixture.locate_entry(22).file_name;
+    // This block is in an earlier record, which must stay repairable.
+    fixture.disk.mark_unreadable(&name, 1);
+    assert_eq!(discard_unreadable_tail(&*fixture.disk).unwrap(), 0);
+    (4..=6).for_each(|block| fixture.disk.mark_unreadable(&name, block));
+    assert!(matches!(open_storage(&fixture), Err(StorageError::UnreadableBlock { .. })));
+
+    assert_eq!(discard_unreadable_tail(&*fixture.disk).unwrap(), 3);
+
+    assert_eq!(open_storage(&fixture).unwrap().stored_state.head.op.0, 20);
+    assert!(fixture.disk.read_blocks(&name, 1, &mut Block::allocate_zeroed(1)).is_err());
 }
 
 #[test]
