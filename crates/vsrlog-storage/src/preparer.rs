@@ -167,6 +167,20 @@ impl SegmentPool {
         Ok(true)
     }
 
+    /// Deletes the last spare if one is over twice the size that the free space now allows, and returns whether it did.
+    fn delete_oversized_spare(&self) -> Result<bool, StorageError> {
+        let spares = &mut *self.lock_spares();
+        let max_block_count = 2 * self.space.get_segment_block_count();
+        if spares.unwritten_blocks.iter().all(|blocks| blocks.end <= max_block_count) {
+            return Ok(false);
+        }
+        let blocks = spares.unwritten_blocks.pop_back().expect("a spare is oversized");
+        let name = format_segment_name(spares.next_segment + spares.unwritten_blocks.len() as u32);
+        delete_if_present(&*self.disk, &name).map_err(StorageError::from_io("delete", &name))?;
+        self.record_resize(blocks.end.into(), 0);
+        Ok(true)
+    }
+
     /// Turns an unused file, if there is one, into `segment`, and returns its number of blocks. May
     /// be repeated after an error.
     fn recycle_segment(
@@ -220,7 +234,7 @@ impl SegmentPool {
         }
         match space.grow_reserve() {
             Err(error) if error.is_retryable() => {
-                let has_deleted = self.delete_unused_segment()?;
+                let has_deleted = self.delete_unused_segment()? || self.delete_oversized_spare()?;
                 if !has_deleted {
                     space.record_short_reserve();
                 }

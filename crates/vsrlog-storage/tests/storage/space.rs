@@ -67,6 +67,23 @@ fn reserve_holds_the_checkpoint_of_the_largest_request_that_fills_the_disk() {
     assert!(fixture.storage.preparer.get_disk_status().reserve_bytes > REQUEST_SIZE as u64);
 }
 
+#[test]
+fn spare_segments_shrink_before_the_disk_counts_as_full() {
+    let options =
+        StorageOptions { segment_size: 8 << 20, reserve_margin: 1 << 20, ..create_options() };
+    let mut fixture = Fixture::new(options);
+    fixture.append_entries(1, &[10]);
+    while fixture.storage.preparer.run_step().unwrap().is_some() {}
+    fixture.disk.set_capacity(fixture.disk.count_used_bytes());
+
+    // The reserve must grow by the size of these entries.
+    fixture.append_entries(1, &[500_000; 4]);
+    while fixture.storage.preparer.run_step().unwrap().is_some() {}
+
+    assert_eq!(fixture.storage.writer.get_space().disk, DiskState::Available);
+    assert!(fixture.restart_and_compare().damaged_ranges.is_empty());
+}
+
 fn create_state(view: u32) -> DurableState {
     let mut state = DurableState { view: View(view), shared_op: OpNumber(1), ..Default::default() };
     (state.record_id, state.boot_records[0].boot_id) = (BootId(7), BootId(view.into()));
