@@ -228,6 +228,21 @@ fn replica_computes_a_segment_that_is_damaged_everywhere_before_it_discards_its_
 
 #[test]
 fn transfer_keeps_the_log_of_a_segment_whose_damage_is_undetected() {
+    check_segment_is_recomputed(|cluster, _| cluster.run_for_timeouts(128));
+}
+
+#[test]
+fn transfer_after_a_hung_computation_keeps_the_log_until_it_has_verified_the_segments() {
+    check_segment_is_recomputed(|cluster, client| {
+        for _ in 0..50 {
+            cluster.commit_request(client);
+            cluster.run_for(Duration::from_secs(1));
+        }
+    });
+}
+
+/// Damages the only copy of a segment, whose entries a standby has not applied. It applies none during `run_stall`.
+fn check_segment_is_recomputed(run_stall: impl FnOnce(&mut Cluster, vsrlog_sim::ClientId)) {
     let options = ClusterOptions { zones: vec![0], spare_zones: vec![0], ..create_options(false) };
     let (mut cluster, client) = start_with_history(options);
     cluster.commit_membership(&[A], &[B]);
@@ -241,7 +256,7 @@ fn transfer_keeps_the_log_of_a_segment_whose_damage_is_undetected() {
     cluster.get_disk(A).flip_bit(&format_history_file_name(id.number), 99);
 
     cluster.restore_links();
-    cluster.run_for_timeouts(128);
+    run_stall(&mut cluster, client);
     cluster.resume_stage(B, Stage::Apply);
     cluster.run_for_timeouts(256);
 

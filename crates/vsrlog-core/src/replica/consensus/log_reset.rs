@@ -20,6 +20,8 @@ impl Replica {
         }
         if let Some(checkpoint) =
             self.state.update_transfer(&create_context!(self), &mut self.actions, &self.repair)
+            && (!self.state.must_verify_sources()
+                || self.consensus.get_log().contains_entry(&checkpoint.head))
         {
             self.extend_log_to(checkpoint);
         }

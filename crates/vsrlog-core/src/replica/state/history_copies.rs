@@ -113,7 +113,7 @@ impl StateManager {
     ///
     /// That holds if no peer reports an intact history. It also holds if a replication quorum does, because the
     /// transfer then resets the log before it has read their copies. In between, commits may be waiting for this
-    /// replica, and the transfer fetches the segments first.
+    /// replica, and the transfer fetches the segments first. So does one that begins because the computation hangs.
     pub(super) fn may_be_computing_last_copy(&mut self, context: &StepContext) -> bool {
         let can_compute = context.consensus.get_log().is_complete()
             && !self.state_transfer.is_active()
@@ -126,6 +126,7 @@ impl StateManager {
             .max(context.consensus.get_log().get_checkpoint().head.op);
         let has_work =
             applied_op < context.consensus.get_commit() || self.checkpoints.is_job_advancing();
+        self.history.must_verify_sources &= self.state_transfer.is_active();
         if !can_compute || !has_work {
             return false;
         }
@@ -138,12 +139,19 @@ impl StateManager {
             (context.get_now(), [applied_op, context.consensus.get_log().get_checkpoint().head.op]);
         self.history.last_progress.take_if(|(previous, _)| *previous != progress);
         let (_, progress_at) = *self.history.last_progress.get_or_insert((progress, now));
-        voter_count >= context.consensus.get_membership().get_replication_quorum()
-            && now - progress_at < COMPUTATION_TIMEOUT
+        let relies_on_reports = voter_count >= context.consensus.get_membership().get_replication_quorum()
             // Such a replay saves no checkpoint, however long the transfer waits.
-            && self.replay_check.find_required_op().is_none()
+            && self.replay_check.find_required_op().is_none();
+        self.history.must_verify_sources = relies_on_reports && self.may_have_history(context);
+        relies_on_reports && now - progress_at < COMPUTATION_TIMEOUT
             || self.may_have_history(context)
                 && self.count_lossless_copies(context, source_replicas) == 0
+    }
+
+    /// Returns whether the running transfer replaces entries whose segments this replica has failed to compute. It then
+    /// keeps the log until it has fetched, and so verified, the peers' segments.
+    pub(in crate::replica) fn must_verify_sources(&self) -> bool {
+        self.history.must_verify_sources
     }
 
     fn may_have_history(&self, context: &StepContext) -> bool {

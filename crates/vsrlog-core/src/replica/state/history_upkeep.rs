@@ -46,6 +46,8 @@ pub(in crate::replica) struct HistoryUpkeep {
     is_restoring: bool,
     /// The applied op and the checkpoint's op while a state transfer waits for them, and since when they are unchanged.
     pub(super) last_progress: Option<([OpNumber; 2], Instant)>,
+    /// See [`StateManager::must_verify_sources`].
+    pub(super) must_verify_sources: bool,
     /// Whether `status` describes a checkpoint from before the last restore.
     is_outdated: bool,
     workers: [WorkerState; HistoryWorkerId::ALL.len()],
@@ -392,7 +394,8 @@ impl StateManager {
     ) -> SegmentSources {
         let summaries = context.iter_peer_histories().map(|(replica, summary)| {
             let lineage = lineages.get(&replica).copied().unwrap_or(summary.lineage);
-            (replica, HistorySummary { lineage, ..summary })
+            let complete_end = if self.must_verify_sources() { 0 } else { summary.complete_end };
+            (replica, HistorySummary { lineage, complete_end, ..summary })
         });
         SegmentSources {
             membership: context.consensus.get_membership().clone(),
