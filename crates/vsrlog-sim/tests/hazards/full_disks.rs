@@ -417,6 +417,7 @@ fn full_backup_follows_the_deletion_of_a_single_peer_only_with_verified_logic() 
         request_checkpoint(&mut cluster);
         delete_history(&mut cluster);
         cluster.crash_replica(B);
+        cluster.wait_until(|cluster| cluster.get_status(C).linked_replicas.len() == 1);
         // No transfer can bring a checkpoint with the deletion.
         cluster.drop_packets(match_packets!(Payload::Chunk(..)));
 
