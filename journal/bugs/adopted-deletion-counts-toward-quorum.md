@@ -8,5 +8,10 @@
   and no peer follows it. Release 0.2.0 ignores both the stamp and the flag.
 - **Test:** `adopted_deletion_counts_only_once_the_own_checkpoint_has_all_of_it`.
 - **Cost:** The archive's objects are deleted one checkpoint later in that state.
-- **Not covered:** The full replica still loses its own copy. Its executor waits behind the checkpoint that needs the space, so it cannot check the deletion first. The archive and the other
-  replicas keep theirs.
+
+## The full replica's own copy
+
+- **Symptom:** The full replica still lost its own copy. Its executor waits behind the checkpoint that needs the space, so it cannot check the deletion first.
+- **Fix:** It follows a single peer only if the state machine has fixed or verified logic, as the plain log and the ledger do. Any other needs a replication quorum.
+- **Test:** `full_backup_follows_the_deletion_of_a_single_peer_only_with_verified_logic`.
+- **Cost:** With your own state machine, a replica whose checkpoint does not fit stays full until a quorum has saved the deletion, a transfer fits, or an operator frees space.

@@ -5,5 +5,7 @@
   the archive", although the archive was intact.
 - **Cause:** Peers refuse an evicted segment without reading the archive, so one replica's reads decide. The client takes one replica's refusal as
   final.
-- **Fix:** None yet. The tester's suggestion: Require a peer to find the object damaged too, and let the client try the other replicas.
+- **Fix:** A loss is [confirmed](core1-3-history-of-paused-replica-reported-as-lost.md) only if each member that has evicted the segment reports a damaged object too. Peers
+  already read the object that another one reports. Until then the read gets `ReadUnavailable`, and the client asks another replica.
+- **Limit:** A heartbeat names only the last damaged object, so a later object that is really damaged confirms the misread of an earlier one.
 - **Test:** The reproduction `core1-2`, `checker/intact_history_is_reported_as_lost.py`.

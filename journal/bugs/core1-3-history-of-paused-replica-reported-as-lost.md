@@ -5,5 +5,8 @@
   the records. All were readable after the pause.
 - **Cause:** `history_upkeep.rs` accepts the refusals of a quorum of voters. The ledger's writes need those of every member, but reads and `status` do
   not.
-- **Fix:** None yet. The tester's suggestion: Answer `ReadUnavailable`, and name the unreachable member, unless every member has refused.
-- **Test:** The reproduction `core1-3`, `checker/history_of_paused_replica_is_reported_as_lost.py`.
+- **Fix:** The refusals of a quorum still let transfers and uploads continue. Readers and `status` report a loss only once it is *confirmed*: at the last failed fetch, every
+  member was linked, had refused that block range, and had no read errors. A restart forgets the confirmation until the next failed fetch.
+- **Rejected:** Requiring every member for the loss itself. A dead member would then block the replacement of any other.
+- **Cost:** While a member is down, a read of a block that is really lost times out instead of failing with `DataDamaged`.
+- **Test:** `loss_is_confirmed_only_once_the_silent_member_lacks_the_block_too`, and the reproduction `core1-3`.

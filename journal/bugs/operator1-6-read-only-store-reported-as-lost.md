@@ -3,5 +3,6 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** For an intact, read-only data directory, the only output was "no data directory has an intact checkpoint; restore a backup".
 - **Cause:** `log_reader.rs` only logs the error and counts the chunks as damaged, and the command installs its logger after that read.
-- **Fix:** None yet. The tester's suggestion: Install the logger first, and fail on a permission or read-only error.
-- **Test:** The reproduction `operator1-6`, `operator/read_only_store_is_reported_as_lost.py`.
+- **Fix:** The command installs its logger first. If no checkpoint is usable, it fails with the store's error, and advises no restore.
+- **Rejected:** Failing at the first error of a store, because another directory may supply its pages.
+- **Test:** `forced_cluster_names_the_error_of_a_store_that_it_cannot_open`, and the reproduction `operator1-6`.

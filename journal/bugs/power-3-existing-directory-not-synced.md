@@ -7,7 +7,6 @@
 - **Failed first:** Resolving the path with `canonicalize` broke every directory that is reached through `/proc/PID/root`, as in another mount namespace. The function follows `..` instead.
 - **Audit:** Every other creation, rename and deletion in the libraries and the commands was read. Each is followed by a sync of its directory, or may be lost:
   lock files, the reserve, sockets, spill files, restart records, logs, and a backup's update marker, whose return only repeats the update.
-- **Still open:** The source of a bind mount has no path inside the mount, and an unreadable parent cannot be synced. An independent tester (a model) showed the first with `power-8`, again only with
-  the guarantees of POSIX. A start after the first checkpoint covers both with `syncfs`.
+- **Not covered:** An unreadable parent cannot be synced. [The source of a bind mount](break-storage-3-bind-mount-source-not-synced.md) is synced only if another mount shows it.
 - **Tests:** The reproductions `power-3` and `power-5`.
 - **Cost:** One `fsync` for each component of the path, at each start and each such command.

@@ -3,14 +3,15 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** The reads of a sole replica failed for 0.7 s. After 0.2 s it refused a retry whose data was intact.
 - **Cause:** The evidence of a loss came only from the other members, of which it has none.
-- **Fix:** The first refusal also needs checks that have failed for 1 s. Longer read errors on every member still cause one.
+- **Fix:** The first refusal also needs checks that have failed for 1 s.
 - **Test:** `sole_member_refuses_no_request_for_a_transient_read_error`.
 
 ## Longer read errors
 
-This is still open, and `sole_member_refuses_no_request_for_a_longer_transient_read_error` expects the failure. Nothing is lost: the refused request has no effect, and its retry succeeds once the reads do.
-
-- A longer wait only moves the limit, and holds every session that needs a block which is really lost for that long.
-- Never refusing after a read error leaves such a session waiting forever, because a bad sector gives the same `EIO` as a passing fault.
-- An outage of the whole device can be told from a bad sector by writing a block and reading it back, as the repair of the log does. That needs a second kind of unavailable chunk
-  in the stores and in the peers' answers, and is not built.
+- **Symptom:** Read errors of over 1 s on every member still gave `data_damaged` for intact data.
+- **Fix:** The history's files record each block whose last read has failed, and a flag in the heartbeat reports that. No loss is
+  [confirmed](core1-3-history-of-paused-replica-reported-as-lost.md) while any member has such a block. A request is refused only for a confirmed loss.
+- **Rejected:** A longer wait only moves the limit. A peer that stays silent after a read error would block transfers too.
+- **Tests:** `read_error_of_any_member_confirms_no_loss`, `sole_member_refuses_no_request_for_a_longer_transient_read_error`.
+- **Cost:** A bad sector gives the same `EIO` as a passing fault. If it covers the last copy, its readers time out until the segment is replaced or deleted.
+  A request that needs a lost chunk outside the history now waits instead of being refused. Release 0.2.0 never sets the flag.

@@ -10,4 +10,5 @@
 - **Test:** `deletion_frees_the_resident_history_of_a_full_backup_whose_log_ends_at_its_checkpoint`.
 - **Cost:** a state transfer, which begins when the disk has been full for `checkpoint_lease_ms`. A backup that stays full
   can repeat it after each further deletion.
-- **Still open:** a replica stays full if the deletion frees less than its reserve lacks, although its log files are mostly empty.
+- **Later:** a replica stayed full if the deletion freed less than its reserve lacked, although its log files were mostly empty. It now replaces spare segments that
+  are over twice the size for its free space (`spare_segments_shrink_before_the_disk_counts_as_full`). The segment in use keeps its size.
