@@ -497,8 +497,8 @@ fn whole_log_recomputes_a_lost_segment_in_a_first_backup_and_a_forced_cluster() 
     let data_directory = &cluster.config.replicas[0].data_directory;
     fs::remove_file(data_directory.join(vsrlog_storage::format_history_file_name(0))).unwrap();
     expect_error(create.arg("--offline"), "the backup is stored");
-    let mut force = cluster.build_command("force-new-cluster --timeout-ms 100 --data-directory");
-    force.arg(data_directory);
+    let mut force = cluster.build_command("force-new-cluster --timeout-ms 100");
+    force.arg("--data-directory").arg(data_directory);
 
     for mut command in [restore, force] {
         let restored = TestCluster::create_with(1, &mut command);
