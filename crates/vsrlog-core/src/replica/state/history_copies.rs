@@ -139,9 +139,10 @@ impl StateManager {
             (context.get_now(), [applied_op, context.consensus.get_log().get_checkpoint().head.op]);
         self.history.last_progress.take_if(|(previous, _)| *previous != progress);
         let (_, progress_at) = *self.history.last_progress.get_or_insert((progress, now));
-        let relies_on_reports = voter_count >= context.consensus.get_membership().get_replication_quorum()
-            // Such a replay saves no checkpoint, however long the transfer waits.
-            && self.replay_check.find_required_op().is_none();
+        let quorum = context.consensus.get_membership().get_replication_quorum();
+        // A replay that needs a peer's checkpoint saves none, however long the transfer waits.
+        let relies_on_reports =
+            voter_count >= quorum && self.replay_check.find_required_op().is_none();
         self.history.must_verify_sources = relies_on_reports && self.may_have_history(context);
         relies_on_reports && now - progress_at < COMPUTATION_TIMEOUT
             || self.may_have_history(context)
