@@ -119,6 +119,55 @@ impl CacheLimits {
     }
 }
 
+/// Tracks the memory that the counts of the tables do not show, and that checkpoints free.
+#[derive(Default)]
+pub(super) struct TransientMemory {
+    /// The peak of [`MemoryUse::table_bytes`] since the latest capture, and before it until that checkpoint is finished.
+    /// A removed row stays in the log of changes and in the stored runs until then.
+    peak_table_bytes: [u64; 2],
+    /// The number of the first expiry's record since the latest capture.
+    first_record_number: u64,
+    /// The expiries since the latest capture, which no request's estimate includes.
+    expiry_count: u64,
+}
+
+impl TransientMemory {
+    /// Records `count` expiries, whose first record has `record_number`.
+    pub(super) fn record_expiries(&mut self, record_number: u64, count: u64) {
+        if self.expiry_count == 0 {
+            self.first_record_number = record_number;
+        }
+        self.expiry_count += count;
+    }
+
+    pub(super) fn record_capture(&mut self) {
+        self.peak_table_bytes = [0, self.peak_table_bytes[0]];
+        self.expiry_count = 0;
+    }
+
+    pub(super) fn record_finished_checkpoint(&mut self) {
+        self.peak_table_bytes[1] = 0;
+    }
+
+    /// Records the current `table_bytes`, and returns how much more the tables may still occupy.
+    pub(super) fn update_removed_bytes(&mut self, table_bytes: u64) -> u64 {
+        let [current_peak, captured_peak] = &mut self.peak_table_bytes;
+        *current_peak = table_bytes.max(*current_peak);
+        (*current_peak).max(*captured_peak) - table_bytes
+    }
+
+    /// Returns [`MemoryBudget::uncaptured_bytes`], given the number of the next record. It is zero without expiries.
+    pub(super) fn compute_uncaptured_bytes(&self, next_record_number: u64) -> u64 {
+        match self.expiry_count {
+            0 => 0,
+            count => {
+                (next_record_number - self.first_record_number) * BYTES_PER_RECORD
+                    + count * BYTES_PER_CHANGE
+            }
+        }
+    }
+}
+
 /// What takes memory now.
 pub(super) struct MemoryUse {
     pub(super) account_count: usize,
@@ -126,6 +175,10 @@ pub(super) struct MemoryUse {
     pub(super) record_capacity: usize,
     /// That of holds, references, statuses and user data.
     pub(super) table_bytes: u64,
+    /// What removed rows of those may still occupy. New rows reuse it, but records cannot.
+    pub(super) removed_bytes: u64,
+    /// [`MemoryBudget::uncaptured_bytes`].
+    pub(super) uncaptured_bytes: u64,
     /// The further memory of records that are invalid or have details.
     pub(super) extra_bytes: usize,
 }
@@ -134,14 +187,14 @@ impl MemoryUse {
     pub(super) fn divide_memory(&self, limit_bytes: u64) -> (MemoryBudget, CacheLimits) {
         let limit_bytes = limit_bytes.saturating_sub(self.extra_bytes as u64);
         let state_bytes = self.account_count as u64 * BYTES_PER_ACCOUNT + self.table_bytes;
-        let working_bytes = limit_bytes.saturating_sub(state_bytes);
+        let working_bytes = limit_bytes.saturating_sub(state_bytes + self.removed_bytes);
         // Allocated records may keep 3/5, so that accounts can be created after the records have filled their share.
         let min_working_bytes = (self.record_capacity as u64 * BYTES_PER_RECORD * 5 / 3)
             .max(MIN_WORKING_BYTES.min(limit_bytes / 2));
         let max_state_bytes = limit_bytes.saturating_sub(min_working_bytes);
         let budget = MemoryBudget {
             max_unsaved_bytes: working_bytes / 2,
-            uncaptured_bytes: 0,
+            uncaptured_bytes: self.uncaptured_bytes,
             state_bytes,
             max_state_bytes,
         };

@@ -51,7 +51,7 @@ use self::history::{IdHistory, WindowMove};
 use self::journal::{
     HistoryEdits, IndexCache, JournalState, SampleLog, WriteTimes, compute_max_copied_count,
 };
-use self::memory::MemoryUse;
+use self::memory::{MemoryUse, TransientMemory};
 use self::preparation::{PreparedBatch, Preparer};
 use self::small_batches::MAX_SMALL_REQUEST_BYTES;
 use self::tables::{MAX_REFERENCE_COUNT, Tables};
@@ -116,6 +116,7 @@ pub struct Ledger {
     limits: LedgerLimits,
     /// The argument of the last `fit_memory`.
     memory_limit_bytes: u64,
+    transient_memory: TransientMemory,
     hasher: IdHasher,
     accounts: AccountTable,
     totals: TotalTable,
@@ -175,6 +176,7 @@ impl Ledger {
         Ok(Self {
             limits,
             memory_limit_bytes: u64::MAX,
+            transient_memory: TransientMemory::default(),
             accounts: AccountTable::new().map_err(add_context)?,
             totals: TotalTable::new().map_err(add_context)?,
             tables: Tables::default(),
@@ -248,7 +250,16 @@ impl Ledger {
         let (record_capacity, extra_bytes) = (records.get_capacity(), records.get_extra_bytes());
         let table_bytes = memory::compute_table_bytes(&self.tables)
             + self.accounts.get_user_data().get_size_bytes() as u64;
-        let memory_use = MemoryUse { account_count, record_capacity, table_bytes, extra_bytes };
+        let memory_use = MemoryUse {
+            account_count,
+            record_capacity,
+            table_bytes,
+            removed_bytes: self.transient_memory.update_removed_bytes(table_bytes),
+            uncaptured_bytes: self
+                .transient_memory
+                .compute_uncaptured_bytes(records.get_unsaved_numbers().end),
+            extra_bytes,
+        };
         let (budget, cache_limits) = memory_use.divide_memory(self.memory_limit_bytes);
         self.history.set_cache_limits(cache_limits);
         self.index_cache.set_capacity(account_count, cache_limits.index_bytes);
@@ -423,7 +434,10 @@ impl StateMachine for Ledger {
         self.assert_finished();
         self.tables.expire_references(context, MAX_BATCH_SIZE);
         let first_number = self.history.get_records().get_unsaved_numbers().end;
+        let previous_count = self.tables.expired_hold_count;
         self.release_expired_holds(context);
+        let expiry_count = self.tables.expired_hold_count - previous_count;
+        self.transient_memory.record_expiries(first_number, expiry_count);
         self.sample_totals(first_number);
     }
 
@@ -455,6 +469,7 @@ impl StateMachine for Ledger {
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
         self.assert_finished();
+        self.transient_memory.record_capture();
         self.capture_snapshot()
     }
 
@@ -463,6 +478,7 @@ impl StateMachine for Ledger {
     }
 
     fn finish_checkpoint(&mut self) {
+        self.transient_memory.record_finished_checkpoint();
         self.finish_snapshot();
     }
 

@@ -21,6 +21,8 @@ use crate::table::{prefetch, prefetch_buckets};
 pub(super) const GROUP_COUNT: usize = 16;
 /// Growing one hash table of all holds would pause `apply`.
 const SHARD_COUNT: usize = 1 << 10;
+/// A shard of up to this capacity keeps its memory, so that batches of short holds do not resize it.
+const MIN_SHRUNK_CAPACITY: usize = 128;
 
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -172,6 +174,10 @@ impl HoldTable {
         if !hold.is_tombstone() {
             entry.insert((hold, number));
             self.hold_count += 1;
+        }
+        let shard = &mut self.shards[index];
+        if shard.len() < shard.capacity() / 4 && shard.capacity() > MIN_SHRUNK_CAPACITY {
+            shard.shrink_to_fit(hash_entry);
         }
         self.hold_count -= u64::from(previous.is_some());
         let previous = previous.unwrap_or(OpenHold::create_tombstone(hold.id));
