@@ -18,6 +18,7 @@ def check_start():
     for replica in range(2):
         cluster.start_other_build(replica, RELEASE="state_value")
     if cluster.read_from(0, VSRLOG_TIMEOUT_MS="25000") != "[1, 2]":
+        cluster.print_status()
         raise SetupError("replica 0 does not answer after the upgrade")
     cluster.print_status()
     cluster.stop_replicas([0, 1], signal.SIGTERM)

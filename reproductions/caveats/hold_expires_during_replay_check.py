@@ -35,6 +35,13 @@ def check_hold(case):
     client.create_accounts([Account(1, 1), Account(2, 1)])
     replicas = range(3)
     if case == "slow_checkpoint":
+        # The fault must not block an earlier checkpoint, after which the primary would request no other.
+        commit = cluster.get_status()["commit"]
+        wait_until(
+            lambda: min(map(cluster.get_checkpoint_op, replicas)) >= commit,
+            30,
+            "no idle checkpoint",
+        )
         # The restart elects the next replica.
         owner = (cluster.find_primary() + int(os.environ.get("OWNER_OFFSET", 1))) % 3
         slow_replicas = [replica for replica in replicas if replica != owner]

@@ -55,6 +55,10 @@ pub struct ExecutableRecord {
 impl ExecutableRecord {
     /// The id for ops of which no single executable is recorded to have executed all.
     pub const UNKNOWN_ID: u64 = u64::MAX;
+
+    /// The record of a directory that has lost its data, until a replay has finished on it. The default record is
+    /// that of a new cluster, or of a release before 0.2.0.
+    pub const ERASED: Self = Self { id: 0, start_op: OpNumber(1), restored_op: OpNumber(0) };
 }
 
 /// The protocol state that is stored outside the log.
@@ -109,6 +113,18 @@ impl StoredState {
     pub fn is_consistent(&self) -> bool {
         (self.trimmed_op.max(self.checkpoint.head.op)..=self.head.op).contains(&self.commit)
             && self.head.view <= self.durable_state.view
+    }
+
+    /// Returns the record of the executable that a boot from this state continues.
+    pub(crate) fn get_executable(&self) -> ExecutableRecord {
+        let DurableState { executable, is_empty, .. } = self.durable_state;
+        if is_empty && executable.id == 0 { ExecutableRecord::ERASED } else { executable }
+    }
+
+    /// Returns the last op that the log had while most voters ran the recorded executable, or zero. A boot stores it
+    /// before its log grows, because other executables may have executed the entries that it fetches.
+    pub(crate) fn get_majority_op(&self) -> OpNumber {
+        self.durable_state.verdict.get_majority_op().min(self.head.op)
     }
 }
 

@@ -68,7 +68,8 @@ pub struct Dispute {
     pub participants: ReplicaSet,
 }
 
-/// The encoding of an optional [`Verdict`], together with the operator's last choice of a state.
+/// The encoding of an optional [`Verdict`], together with the operator's last choice of a state. Without a verdict,
+/// its fields hold the evidence for the check of a replay, which releases up to 0.2.0 ignore and write as zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct VerdictRecord {
@@ -76,9 +77,10 @@ pub struct VerdictRecord {
     pub kept_op: OpNumber,
     /// Without a verdict, one more than [`Self::find_confirmed_op`], or zero.
     first_op: OpNumber,
+    /// Without a verdict, [`Self::get_majority_op`].
     last_op: OpNumber,
     restored_op: OpNumber,
-    /// [`Dispute::participants`], or the `reply_checksum` of [`Verdict::Outvoted`].
+    /// [`Dispute::participants`], the `reply_checksum` of [`Verdict::Outvoted`], or see [`Self::with_executable`].
     participants_or_checksum: u32,
     kind: u16,
     is_in_replies: u16,
@@ -135,6 +137,30 @@ impl VerdictRecord {
     /// if there is a verdict, if the state machine has fixed logic, or if a release up to 0.2.0 wrote the record.
     pub fn find_confirmed_op(&self) -> Option<OpNumber> {
         self.first_op.0.checked_sub(1).filter(|_| self.kind == Self::NO_VERDICT).map(OpNumber)
+    }
+
+    /// Sets the result of [`get_majority_op`](Self::get_majority_op), unless there is a verdict.
+    pub(crate) fn with_majority_op(self, op: OpNumber) -> Self {
+        if self.kind == Self::NO_VERDICT { Self { last_op: op, ..self } } else { self }
+    }
+
+    /// Returns the op up to which most voters ran the replica's executable, or zero. It is the highest possible op while
+    /// they do. Only the superblock has it.
+    pub(crate) fn get_majority_op(&self) -> OpNumber {
+        if self.kind == Self::NO_VERDICT { self.last_op } else { OpNumber(0) }
+    }
+
+    /// Adds the low bits of `executable_id`, unless there is a verdict. Only a heartbeat has them.
+    pub(crate) fn with_executable(self, executable_id: u64) -> Self {
+        let participants_or_checksum = executable_id as u32;
+        if self.kind == Self::NO_VERDICT { Self { participants_or_checksum, ..self } } else { self }
+    }
+
+    /// Returns whether the sender of this record runs the executable with `executable_id`.
+    pub(crate) fn has_executable(&self, executable_id: u64) -> bool {
+        self.kind == Self::NO_VERDICT
+            && self.participants_or_checksum != 0
+            && self.participants_or_checksum == executable_id as u32
     }
 
     /// Decodes the verdict. An unknown kind counts as [`Verdict::Outvoted`].

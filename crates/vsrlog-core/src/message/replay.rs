@@ -46,6 +46,21 @@ pub enum BootLog {
     HasNoRequests = 2,
 }
 
+/// What a replica's directory records about the executable that checks its replay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable)]
+#[repr(u8)]
+pub enum ExecutableState {
+    /// It ran there last, the operator accepts it, or its check has ended. Release 0.2.0 reports nothing else.
+    #[default]
+    Unchanged = 0,
+    /// Another executable ran there last.
+    Changed = 1,
+    /// The directory has lost its record, as on a replaced disk.
+    Erased = 2,
+    /// It is unchanged, and most voters ran it when the log received the requests that were replayed so far.
+    Majority = 3,
+}
+
 define_wire_struct! {
     /// The sender's replay, and its answer about the receiver's.
     #[derive(Default)]
@@ -68,13 +83,13 @@ define_wire_struct! {
         has_divergence: bool,
         /// Whether the sender has begun an orderly shutdown.
         is_shutting_down: bool,
-        /// Whether the sender checks a replay that it may not accept without a confirmation or the operator's consent.
-        has_changed_executable: bool,
+        /// What the sender's directory records about its executable.
+        executable: ExecutableState,
         /// What the sender's log held at its boot.
         boot_log: BootLog,
         /// Whether the sender's clients wait for the reply checksum of a peer that has run longer.
         has_withheld_messages: bool,
-        /// Whether the sender checks a replay on a directory that records no executable, such as a replaced disk.
-        has_unknown_executable: bool,
+        /// Zero.
+        reserved: u8,
     }
 }

@@ -228,8 +228,9 @@ pub enum WaitReason {
     Behind { synced_op: OpNumber, applied_op: OpNumber, commit: OpNumber },
     #[error(
         "the replica answers once a checkpoint has shown that its replay of the log gave the state of \
-         its peers; if the binary has changed and no replica is ready, start every member, or the \
-         previous binary"
+         its peers; if no replica is ready, start every member, with the previous binary if that has \
+         changed. If a member is lost and this binary gives the same results, set \
+         protocol.accepted_executable_op to the commit number"
     )]
     ReplayCheck,
     #[error("the replica was demoted for being unreachable, and has not been promoted yet")]

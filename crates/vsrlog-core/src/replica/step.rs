@@ -19,7 +19,7 @@ impl Replica {
             self.record_interruption(step);
             self.peers.handle_tick(self.get_now(), create_context!(self).are_links_loaded());
             self.log_time.adjust_steady_clock(&create_context!(self), &mut self.actions);
-            self.log_time.track_outage(&create_context!(self));
+            self.log_time.track_outage(&create_context!(self), &self.state);
             self.ticks.schedule_next_tick(&create_context!(self));
             self.actions.request_heartbeat();
             self.actions.request_step();

@@ -13,9 +13,9 @@ use vsrlog_sim::{
 
 use crate::script::*;
 
-const SECOND: Duration = Duration::from_secs(1);
+pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
-fn create_options(replica_count: u8) -> ClusterOptions {
+pub(crate) fn create_options(replica_count: u8) -> ClusterOptions {
     let mut options = ClusterOptions { zones: (0..replica_count).collect(), ..Default::default() };
     options.protocol.checks_replay = true;
     options
@@ -23,7 +23,7 @@ fn create_options(replica_count: u8) -> ClusterOptions {
 
 /// Starts a cluster whose history makes a checkpoint too costly for idle periods and ordinary shutdowns.
 /// A request follows its checkpoint, and every replica has stored the checksum of the reply.
-fn start_with_large_state(replica_count: u8) -> (Cluster, ClientId) {
+pub(crate) fn start_with_large_state(replica_count: u8) -> (Cluster, ClientId) {
     let history = Some(HistoryOptions::default());
     let (mut cluster, client) =
         start_with_options(ClusterOptions { history, ..create_options(replica_count) });
@@ -38,7 +38,11 @@ fn count_checkpoints(cluster: &Cluster) -> usize {
     cluster.count_committed_entries(EntryKind::Checkpoint)
 }
 
-fn restart_replicas(cluster: &mut Cluster, replicas: &[ReplicaId], change: Option<ChangedLogic>) {
+pub(crate) fn restart_replicas(
+    cluster: &mut Cluster,
+    replicas: &[ReplicaId],
+    change: Option<ChangedLogic>,
+) {
     for &replica in replicas {
         cluster.set_changed_logic(replica, change);
         cluster.restart_process(replica);
@@ -47,7 +51,7 @@ fn restart_replicas(cluster: &mut Cluster, replicas: &[ReplicaId], change: Optio
 
 /// Returns the duration of the shutdown.
 #[track_caller]
-fn shut_down_replicas(cluster: &mut Cluster, replicas: &[ReplicaId]) -> Duration {
+pub(crate) fn shut_down_replicas(cluster: &mut Cluster, replicas: &[ReplicaId]) -> Duration {
     let start = cluster.get_time();
     replicas.iter().for_each(|&replica| cluster.shut_down_replica(replica));
     let have_stopped =
@@ -67,7 +71,7 @@ fn wait_for_mismatch(cluster: &mut Cluster, replica: ReplicaId, has_other_replie
 }
 
 #[track_caller]
-fn assert_all_respond(cluster: &mut Cluster, client: ClientId) {
+pub(crate) fn assert_all_respond(cluster: &mut Cluster, client: ClientId) {
     let answer = cluster.commit_request(client);
     cluster.assert_state(client, answer);
     assert!(cluster.iter_replicas().all(|replica| cluster.is_running(replica)), "{cluster}");
@@ -326,7 +330,9 @@ fn checkpoint_of_a_minority_does_not_replace_the_replay_of_the_majority() {
 }
 
 /// Returns a killed cluster in which only C has saved the last two checkpoints.
-fn prepare_minority_checkpoints(nondeterminism: Option<Nondeterminism>) -> (Cluster, ClientId) {
+pub(crate) fn prepare_minority_checkpoints(
+    nondeterminism: Option<Nondeterminism>,
+) -> (Cluster, ClientId) {
     let (mut cluster, client) = start_with_options(create_options(3));
     let command =
         OperatorCommand::Handover { view: cluster.get_status(A).view, successor: Some(C) };
@@ -477,9 +483,9 @@ fn checkpoint_follows_the_count_of_ops_once_a_minute() {
     }
 }
 
-const UPGRADED_EXECUTABLE_ID: u64 = 2;
+pub(crate) const UPGRADED_EXECUTABLE_ID: u64 = 2;
 
-fn restart_with_executable(cluster: &mut Cluster, replicas: &[ReplicaId], id: u64) {
+pub(crate) fn restart_with_executable(cluster: &mut Cluster, replicas: &[ReplicaId], id: u64) {
     replicas.iter().for_each(|&replica| cluster.set_executable_id(replica, id));
     restart_replicas(cluster, replicas, None);
 }

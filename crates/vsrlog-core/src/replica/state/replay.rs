@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use crate::message::{RecoveryState, ReplayReport, ReplyMark};
+use crate::config::ProtocolConfig;
+use crate::message::{ExecutableState, RecoveryState, ReplayReport, ReplayStage, ReplyMark};
 use crate::replica::action::{Action, Actions, TraceEvent};
 use crate::replica::context::{LogContext, StepContext};
 use crate::replica::state::StateManager;
@@ -33,10 +34,13 @@ pub(in crate::replica) struct ReplyMarks {
 }
 
 impl ReplyMarks {
-    pub(in crate::replica) fn new(stored: &StoredState) -> Self {
+    pub(in crate::replica) fn new(stored: &StoredState, config: &ProtocolConfig) -> Self {
         Self {
             stored: stored.durable_state.reply_mark,
-            executable: stored.durable_state.executable,
+            executable: match config.checks_replay {
+                true => stored.get_executable(),
+                false => stored.durable_state.executable,
+            },
             has_started_without_data: stored.head.op == OpNumber(0),
             boot_checkpoint_op: stored.checkpoint.head.op,
             ..Self::default()
@@ -116,6 +120,12 @@ impl StateManager {
         false
     }
 
+    /// Returns whether neither this replica nor a linked peer has finished its check, so that no client gets an answer.
+    pub(in crate::replica) fn are_all_replays_unchecked(&self, context: &StepContext) -> bool {
+        let mut stages = context.peers.iter_linked().map(|(_, heartbeat)| heartbeat.replay.stage);
+        !self.replay_check.is_finished() && stages.all(|stage| stage != ReplayStage::Finished)
+    }
+
     /// Lets the peers compare the replies of a finished replay.
     pub(in crate::replica) fn publish_reply_marks(
         &mut self,
@@ -155,14 +165,32 @@ impl StateManager {
             verified_commit: (is_verified && is_commit_current).then_some(commit),
             sent_op: self.apply_feed.get_sent_op(),
             saved_op: context.consensus.get_log().get_checkpoint().head.op,
-            min_quorum_saved_op: find_quorum_checkpoint_op(context, OpNumber(0)),
-            max_quorum_saved_op: find_quorum_checkpoint_op(context, OpNumber(u64::MAX)),
+            own_confirmed_op: self.determinism.get_confirmed_op(),
+            min_quorum_saved_op: self.find_quorum_checkpoint_op(context, OpNumber(0)),
+            max_quorum_saved_op: self.find_quorum_checkpoint_op(context, OpNumber(u64::MAX)),
             written: self.checkpoints.find_uncompared(),
             is_transferring: self.state_transfer.is_active(),
             is_out_of_memory: self.is_apply_out_of_memory(),
             has_executable_changed: context.config.executable_id != self.reply_marks.executable.id,
         };
         self.replay_check.decide_step(context, &inputs)
+    }
+
+    /// Returns the highest op that the checkpoints of a replication quorum cover. Those of the peers that this process
+    /// has never heard are at `unknown_op`, and those that an erased directory has lost are too.
+    fn find_quorum_checkpoint_op(&self, context: &StepContext, unknown_op: OpNumber) -> OpNumber {
+        let get_op = |op: OpNumber, is_erased| if is_erased { op.max(unknown_op) } else { op };
+        let peer_ops = context.iter_other_replicas().map(|id| {
+            let heartbeat = context.peers.iter_last_heartbeats().find(|&(sender, _)| sender == id);
+            let op = heartbeat.map_or(unknown_op, |(_, heartbeat)| {
+                let is_erased = heartbeat.replay.executable == ExecutableState::Erased;
+                get_op(heartbeat.checkpoint.head.op, is_erased)
+            });
+            (id, op)
+        });
+        let own_op = context.consensus.get_log().get_checkpoint().head.op;
+        let own = (context.id, get_op(own_op, self.replay_check.is_erased()));
+        context.consensus.get_membership().find_replicated_value(peer_ops.chain([own]))
     }
 
     /// Records the running executable. This follows the check, so that a refused one is never recorded.
@@ -226,17 +254,6 @@ fn trace_replay_result(actions: &mut Actions, is_confirmed: bool) {
         true => TraceEvent::ConfirmedReplay,
         false => TraceEvent::AcceptedUncomparedReplay,
     });
-}
-
-/// Returns the highest op that the checkpoints of a replication quorum cover, if those of the peers that
-/// this process has never heard are at `unknown_op`.
-fn find_quorum_checkpoint_op(context: &StepContext, unknown_op: OpNumber) -> OpNumber {
-    let peer_ops = context.iter_other_replicas().map(|id| {
-        let heartbeat = context.peers.iter_last_heartbeats().find(|&(sender, _)| sender == id);
-        (id, heartbeat.map_or(unknown_op, |(_, heartbeat)| heartbeat.checkpoint.head.op))
-    });
-    let own_op = context.consensus.get_log().get_checkpoint().head.op;
-    context.consensus.get_membership().find_replicated_value(peer_ops.chain([(context.id, own_op)]))
 }
 
 impl StepContext<'_> {

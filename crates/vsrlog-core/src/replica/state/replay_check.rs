@@ -8,12 +8,18 @@
 //! There are two kinds of evidence. The superblock has a recent checksum of this replica's own replies.
 //! And a *witness*, which is a peer that joined the cluster earlier, can capture its state at the same op.
 //!
-//! Bytes from a process that has ended may differ only in their encoding. If the checkpoints of a quorum
-//! cover such a difference, the replica discards its replay and fetches one. Fewer peers may be wrong
-//! themselves, so it then stops. Without any evidence, `replay_consent` decides.
-//! `journal/replay-check.md` has the alternatives.
+//! **The invariant.** A replica answers from a state, saves it or lets it replace another only with evidence from the
+//! disks of a quorum, or with the operator's consent. For a stored checkpoint, a quorum has it, or a replica has stored
+//! that a quorum had it. For the requests after it, a peer has an equal later checkpoint, or `replay_consent` shows that
+//! this executable gave the earlier results. A silent or erased peer is no evidence. A timeout ends only the wait for a
+//! comparison, after which `replay_consent` still decides.
+//!
+//! Bytes from a process that has ended may differ only in their encoding. If a confirmed checkpoint covers
+//! such a difference, the replica discards its replay and fetches one. An unconfirmed one may be wrong
+//! itself, so it then waits or stops. `journal/replay-check.md` has the alternatives.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::checkpoint::CheckpointDescriptor;
@@ -25,12 +31,10 @@ use crate::replica::action::FatalError;
 use crate::replica::context::StepContext;
 use crate::replica::state::replay_consent::{ReplayConsent, ReplayProgress};
 use crate::storage::{StoredReplyMark, StoredState};
-use crate::types::{Instant, OpNumber};
+use crate::types::{Instant, OpNumber, ReplicaId};
 
 /// The number of its latest checkpoints about which a process answers its peers.
 const MAX_RECORDED_CHECKPOINTS: usize = 4096;
-/// How long a replica waits after an upgrade for a confirmation of its checkpoint that only an absent member may give.
-const ABSENT_MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A replay of the log has given other results than the earlier execution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -76,6 +80,8 @@ pub(super) struct ReplayInputs<'a> {
     pub(super) verified_commit: Option<OpNumber>,
     pub(super) sent_op: OpNumber,
     pub(super) saved_op: OpNumber,
+    /// The op of this replica's last checkpoint that its peers have confirmed.
+    pub(super) own_confirmed_op: OpNumber,
     /// The bounds of the highest op that the checkpoints of a replication quorum cover.
     pub(super) min_quorum_saved_op: OpNumber,
     pub(super) max_quorum_saved_op: OpNumber,
@@ -88,28 +94,42 @@ pub(super) struct ReplayInputs<'a> {
     pub(super) has_executable_changed: bool,
 }
 
-/// Returns whether only a minority has this replica's checkpoint, and its peers have yet to replay up to it.
-fn is_saved_checkpoint_unconfirmed(inputs: &ReplayInputs<'_>) -> bool {
-    let mut heartbeats = inputs.recent_heartbeats.iter();
-    let can_confirm = |heartbeat: &&Heartbeat| {
-        heartbeat.checkpoint.head.op < inputs.saved_op
-            && heartbeat.has_space
-            && !heartbeat.is_disk_stalled
-    };
-    inputs.min_quorum_saved_op < inputs.saved_op
-        && heartbeats.clone().all(|heartbeat| heartbeat.replay.stage != ReplayStage::Finished)
-        && (!inputs.has_quorum || heartbeats.any(can_confirm))
+impl ReplayInputs<'_> {
+    /// Returns the highest op of a checkpoint that a quorum has, or has had. A stored confirmation does not count if
+    /// the members' directories refute it.
+    fn find_confirmed_op(&self) -> OpNumber {
+        let peer_ops = (self.last_heartbeats.iter())
+            .map(|heartbeat| (heartbeat.checkpoint.head.op, get_confirmed_op(heartbeat)));
+        (peer_ops.chain([(self.saved_op, self.own_confirmed_op)]))
+            .filter(|&(op, confirmed_op)| op <= confirmed_op.min(self.max_quorum_saved_op))
+            .fold(self.min_quorum_saved_op, |max_op, (op, _)| max_op.max(op))
+    }
+
+    /// Returns whether a peer answers clients from a state that descends from a confirmed checkpoint at `op` or later.
+    /// Its latest checkpoint may remain unconfirmed until this replica is ready.
+    fn is_served_by_peer(&self, op: OpNumber) -> bool {
+        op <= self.max_quorum_saved_op
+            && self.recent_heartbeats.iter().any(|heartbeat| {
+                heartbeat.replay.stage == ReplayStage::Finished && get_confirmed_op(heartbeat) >= op
+            })
+    }
+
+    /// Returns whether the peers that have yet to save a checkpoint at `op` all have full disks. Only a replica that
+    /// answers can receive the deletion that frees them.
+    fn is_confirmation_out_of_space(&self, op: OpNumber) -> bool {
+        let mut pending =
+            self.recent_heartbeats.iter().filter(|heartbeat| heartbeat.checkpoint.head.op < op);
+        pending.clone().next().is_some() && pending.all(|heartbeat| heartbeat.is_disk_full())
+    }
 }
 
-/// Returns whether more than half of the running replicas answer clients and have a checkpoint at `op` or later, and
-/// only absent members can complete a quorum of such checkpoints.
-fn is_covered_by_serving_majority(op: OpNumber, inputs: &ReplayInputs<'_>) -> bool {
-    let sources = inputs.recent_heartbeats.iter().filter(|heartbeat| {
-        heartbeat.replay.stage == ReplayStage::Finished && heartbeat.checkpoint.head.op >= op
-    });
-    inputs.min_quorum_saved_op < op
-        && inputs.max_quorum_saved_op >= op
-        && 2 * sources.count() > inputs.recent_heartbeats.len() + 1
+/// Returns the op of the last confirmed checkpoint of the sender of `heartbeat`. Release 0.2.0 reports none, so its
+/// checkpoint counts once it answers clients.
+fn get_confirmed_op(heartbeat: &Heartbeat) -> OpNumber {
+    let is_serving = heartbeat.replay.stage == ReplayStage::Finished
+        && heartbeat.verdict.find_verdict().is_none();
+    let presumed_op = is_serving.then_some(heartbeat.checkpoint.head.op);
+    heartbeat.verdict.find_confirmed_op().or(presumed_op).unwrap_or_default()
 }
 
 /// What the replica does next.
@@ -171,15 +191,15 @@ pub(in crate::replica) struct ReplayCheck {
     expected_mark: Option<ReplyMark>,
     /// Later ops are new requests, whose results `determinism` compares.
     joined_op: Option<OpNumber>,
-    joined_at: Option<Instant>,
+    boot_checkpoint_op: OpNumber,
     /// The last replayed request since the last restore.
     last_request_op: OpNumber,
     /// The last time at which a witness was heard, or its silence proved nothing.
     witness_heard_at: Option<Instant>,
     /// When the replies were found to differ, or the first checkpoint since the last confirmed one was written.
     waiting_since: Option<Instant>,
-    /// The op of the last [`ReplayDecision::Fetch`], while that decision holds.
-    required_op: Option<OpNumber>,
+    /// The op of the last [`ReplayDecision::Fetch`] while that decision holds, and the last confirmed op.
+    required_ops: Option<RangeInclusive<OpNumber>>,
     /// The checkpoints that this process has saved or restored, the latest first.
     records: VecDeque<CheckpointRecord>,
     consent: ReplayConsent,
@@ -201,6 +221,7 @@ impl ReplayCheck {
         Self {
             stage,
             expected_mark,
+            boot_checkpoint_op: stored.checkpoint.head.op,
             consent: ReplayConsent::new(stored, config),
             ..Self::default()
         }
@@ -210,8 +231,25 @@ impl ReplayCheck {
         self.stage == ReplayStage::Finished
     }
 
+    pub(super) fn is_erased(&self) -> bool {
+        self.consent.is_erased()
+    }
+
+    /// Records the executable in `heartbeat`, which may be this replica's own. Once the check has finished, returns
+    /// the [majority op](crate::verdict::VerdictRecord::get_majority_op) to store.
+    pub(super) fn update_majority_op(
+        &mut self,
+        context: &StepContext,
+        sender: ReplicaId,
+        heartbeat: &Heartbeat,
+    ) -> Option<OpNumber> {
+        self.consent.record_heartbeat(sender, heartbeat, context.config);
+        let op = if self.consent.is_majority_executable(context) { u64::MAX } else { 0 };
+        self.is_finished().then_some(OpNumber(op))
+    }
+
     pub(super) fn finish_check(&mut self) {
-        (self.stage, self.required_op) = (ReplayStage::Finished, None);
+        (self.stage, self.required_ops) = (ReplayStage::Finished, None);
     }
 
     /// Returns the op at which a batch of the executor must end, so that it reports its checksum there.
@@ -223,7 +261,12 @@ impl ReplayCheck {
 
     /// Returns the lowest op of a peer's checkpoint that would replace the replay.
     pub(super) fn find_required_op(&self) -> Option<OpNumber> {
-        self.required_op
+        self.required_ops.as_ref().map(|ops| *ops.start())
+    }
+
+    /// Returns whether a peer's checkpoint at `op` would replace the replay, and is confirmed.
+    pub(super) fn is_confirmed_replacement(&self, op: OpNumber) -> bool {
+        self.required_ops.as_ref().is_some_and(|ops| ops.contains(&op))
     }
 
     /// Records that the executor gets the requests at `descending_ops`.
@@ -250,7 +293,7 @@ impl ReplayCheck {
     }
 
     pub(super) fn record_restore(&mut self) {
-        (self.last_request_op, self.waiting_since, self.required_op) = Default::default();
+        (self.last_request_op, self.waiting_since, self.required_ops) = Default::default();
     }
 
     /// Records that a peer's checkpoint replaces the state whose replies the stored checksum covers.
@@ -284,9 +327,9 @@ impl ReplayCheck {
         let joined_op = self.joined_op.unwrap_or_default();
         let mut report = ReplayReport { joined_op, stage: self.stage, ..ReplayReport::default() };
         if !self.is_finished() {
-            report.has_changed_executable = self.consent.is_consent_missing();
-            report.has_unknown_executable = self.consent.has_unknown_executable();
-            report.boot_log = self.consent.describe_boot_log(self.get_progress(sent_op, saved_op));
+            let progress = self.get_progress(sent_op, saved_op);
+            report.executable = self.consent.describe_executable(progress);
+            report.boot_log = self.consent.describe_boot_log(progress);
         }
         report
     }
@@ -315,7 +358,6 @@ impl ReplayCheck {
         assert!(!self.is_finished());
         let mark_op = self.expected_mark.unwrap_or_default().op;
         self.joined_op = self.joined_op.or(inputs.verified_commit.map(|op| op.max(mark_op)));
-        self.joined_at = self.joined_at.or(self.joined_op.and(Some(inputs.now)));
         let has_witness =
             inputs.recent_heartbeats.iter().any(|heartbeat| self.is_witness(heartbeat));
         if has_witness || self.witness_heard_at.is_some() && !inputs.has_quorum {
@@ -329,7 +371,10 @@ impl ReplayCheck {
             (ReplayStage::CheckingState, None) => self.evaluate_state(inputs),
             _ => ReplayDecision::Wait,
         };
-        self.required_op = if let ReplayDecision::Fetch(op) = decision { Some(op) } else { None };
+        self.required_ops = match decision {
+            ReplayDecision::Fetch(op) => Some(op..=inputs.find_confirmed_op()),
+            _ => None,
+        };
         match decision {
             ReplayDecision::Save { is_confirmed: false }
             | ReplayDecision::Finish { is_confirmed: false } => {
@@ -341,10 +386,11 @@ impl ReplayCheck {
     }
 
     /// Returns whether the sender of `heartbeat` has answered from the replayed state, and can capture it. For a changed
-    /// executable, it suffices that the sender has accepted its own replay.
+    /// executable or an erased directory, it suffices that the sender has accepted its own replay.
     fn is_witness(&self, heartbeat: &Heartbeat) -> bool {
         can_capture_state(heartbeat)
             && (self.consent.has_changed_executable()
+                || self.consent.is_erased()
                 || self.joined_op.is_none_or(|op| heartbeat.replay.joined_op < op))
     }
 
@@ -377,18 +423,25 @@ impl ReplayCheck {
         are_checksums_exhausted && self.lacks_witness(inputs)
     }
 
+    /// Returns whether the state may descend from the checkpoint of a wrong minority.
+    fn is_boot_checkpoint_unconfirmed(&self, inputs: &ReplayInputs<'_>) -> bool {
+        let op = self.boot_checkpoint_op;
+        if op <= inputs.own_confirmed_op.min(inputs.max_quorum_saved_op) {
+            return false;
+        }
+        // `determinism` compares the checkpoints at `op` once they are restored, and the replay compares a later one.
+        let is_comparison_pending = self.records.is_empty()
+            || inputs.recent_heartbeats.iter().any(|heartbeat| {
+                let peer_op = heartbeat.checkpoint.head.op;
+                peer_op > op || peer_op == op && heartbeat.checkpoint_digest == 0
+            });
+        inputs.saved_op == op && is_comparison_pending
+            || inputs.find_confirmed_op() < op && !inputs.is_confirmation_out_of_space(op)
+    }
+
     fn evaluate_state(&self, inputs: &ReplayInputs<'_>) -> ReplayDecision {
         let Some(joined_op) = self.joined_op else { return ReplayDecision::Wait };
-        // A lagging peer with another encoding or executable can neither confirm the checkpoint nor fetch it.
-        // Without an upgrade it can compare, so a missing confirmation may mean that this state is wrong.
-        let is_upgrade = inputs.has_executable_changed
-            || inputs.recent_heartbeats.iter().any(|heartbeat| {
-                heartbeat.replay.has_changed_executable || heartbeat.replay.has_unknown_executable
-            });
-        let has_timed_out = is_upgrade
-            && inputs.max_quorum_saved_op >= inputs.saved_op
-            && self.joined_at.is_some_and(|time| inputs.now - time >= ABSENT_MEMBER_TIMEOUT);
-        if is_saved_checkpoint_unconfirmed(inputs) && !has_timed_out {
+        if self.is_boot_checkpoint_unconfirmed(inputs) {
             return ReplayDecision::Wait;
         }
         if inputs.sent_op >= joined_op && self.last_request_op <= inputs.saved_op {
@@ -416,7 +469,8 @@ impl ReplayCheck {
             && heartbeats.iter().any(|heartbeat| heartbeat.checkpoint.head.op >= last_op)
             && inputs.max_quorum_saved_op >= last_op
         {
-            let is_covered = inputs.min_quorum_saved_op >= last_op;
+            let is_covered =
+                inputs.find_confirmed_op() >= last_op || inputs.is_served_by_peer(last_op);
             return if is_covered { ReplayDecision::Fetch(last_op) } else { ReplayDecision::Wait };
         }
         let delay = inputs.now - self.waiting_since.expect("the comparison has set it");
@@ -474,22 +528,19 @@ impl ReplayCheck {
                 ReplayMismatch { first_op, last_op, has_other_replies: false }.into(),
             );
         }
-        // Without consent, a changed executable can save no checkpoint on its way to that of its peers.
-        if self.consent.has_changed_executable()
-            && !do_peers_differ
-            && is_covered_by_serving_majority(op, inputs)
-        {
+        let is_confirmed = inputs.find_confirmed_op() >= op;
+        // The replay cannot go on: a changed executable saves no checkpoint on its way to that of its peers.
+        let needs_copy = is_different || self.consent.has_changed_executable();
+        if needs_copy && !do_peers_differ && inputs.is_served_by_peer(op) {
             return ReplayDecision::Fetch(op);
         }
         // The silent peers may have stopped for this very difference. A full log still starts a transfer.
-        if is_different && inputs.min_quorum_saved_op < op {
+        if is_different && !is_confirmed {
             return ReplayDecision::Wait;
         }
         let has_source =
             inputs.recent_heartbeats.iter().any(|heartbeat| heartbeat.checkpoint.head.op >= op);
-        let prefers_copy = is_different || !has_timed_out || self.consent.has_changed_executable();
-        if has_source
-            && (inputs.is_transferring || inputs.min_quorum_saved_op >= op && prefers_copy)
+        if has_source && (inputs.is_transferring || is_confirmed && (needs_copy || !has_timed_out))
         {
             ReplayDecision::Fetch(op)
         } else if has_source || has_timed_out || !is_different && self.lacks_evidence(inputs) {

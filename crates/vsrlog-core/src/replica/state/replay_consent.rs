@@ -3,30 +3,32 @@
 //! Equal replies do not prove an equal state, so only the executable that has executed the requests may do that, or
 //! one that the operator accepts. A changed one waits while a peer can still become its witness, and otherwise stops.
 //!
+//! A replica's record does not show which executable ran while that replica was down. So an unchanged one needs more:
+//! most voters report an unchanged record too, or it has stored that most voters ran its executable when its log
+//! received the requests. A silent voter may be changed, and an erased one has no vote.
+//!
 //! An orderly shutdown can leave requests after its checkpoint, but only in too few logs to have been committed. They
 //! have no earlier results. The replicas recognize them by reporting what their logs held at the boot.
-//!
-//! A replica's record does not show which executable ran while that replica was down. So beside a changed voter,
-//! an unchanged one decides only if more than half of all voters are unchanged. A directory without a record, such as
-//! a replaced disk, counts as neither.
 
 use crate::config::ProtocolConfig;
-use crate::message::{BootLog, Heartbeat, ReplayStage};
+use crate::message::{BootLog, ExecutableState, Heartbeat, ReplayStage};
 use crate::replica::action::FatalError;
 use crate::replica::context::StepContext;
 use crate::replica::state::replay_check::{ReplayDecision, ReplayInputs};
-use crate::storage::StoredState;
-use crate::types::OpNumber;
+use crate::storage::{ExecutableRecord, StoredState};
+use crate::types::{OpNumber, ReplicaId, ReplicaSet};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct ReplayConsent {
-    /// Whether the directory records another executable, whose results this one is not known to keep.
-    has_changed_executable: bool,
-    /// Whether the directory records no executable.
-    has_unknown_executable: bool,
-    /// Whether the operator has accepted an op after the stored checkpoint. That includes the later ones, because
-    /// requests commit even during a start that is refused.
+    /// What the directory records about the running executable. It is never [`ExecutableState::Majority`].
+    executable: ExecutableState,
+    /// Whether the logic is verified, or the operator has accepted an op after the stored checkpoint. That includes
+    /// the later ones, because requests commit even during a start that is refused.
     is_accepted: bool,
+    /// See [`StoredState::get_majority_op`].
+    majority_op: OpNumber,
+    /// The members that have last finished a replay with the running executable.
+    equal_members: ReplicaSet,
     /// The last op that this replica can have acknowledged before this boot.
     boot_head_op: OpNumber,
     /// The last replayed request up to `boot_head_op`.
@@ -50,32 +52,65 @@ impl ReplayProgress {
 
 impl ReplayConsent {
     pub(super) fn new(stored: &StoredState, config: &ProtocolConfig) -> Self {
-        // Releases before 0.2.0 record no executable, and take no checkpoint at a shutdown.
-        let recorded_id = stored.durable_state.executable.id;
+        let executable = match stored.get_executable() {
+            ExecutableRecord::ERASED => ExecutableState::Erased,
+            // Releases before 0.2.0 record no executable, and take no checkpoint at a shutdown.
+            ExecutableRecord { id, .. } if [0, config.executable_id].contains(&id) => {
+                ExecutableState::Unchanged
+            }
+            _ if config.has_verified_logic => ExecutableState::Unchanged,
+            _ => ExecutableState::Changed,
+        };
         let has_lost_data = stored.durable_state.is_empty;
         Self {
-            has_changed_executable: ![0, config.executable_id].contains(&recorded_id)
-                && !config.has_verified_logic,
-            has_unknown_executable: recorded_id == 0,
-            is_accepted: config.accepted_executable_op.max(config.accepted_replay_op)
-                > stored.checkpoint.head.op.0,
+            executable,
+            is_accepted: config.has_verified_logic
+                || config.accepted_executable_op.max(config.accepted_replay_op)
+                    > stored.checkpoint.head.op.0,
+            majority_op: stored.get_majority_op(),
             boot_head_op: if has_lost_data { OpNumber(u64::MAX) } else { stored.head.op },
-            last_held_op: OpNumber(0),
+            ..Self::default()
         }
     }
 
     pub(super) fn has_changed_executable(&self) -> bool {
-        self.has_changed_executable
+        self.executable == ExecutableState::Changed
     }
 
-    /// Returns whether the executable has changed without the operator's consent. With it, the peers count this
-    /// replica as unchanged, because it may need their checkpoints to finish its own check.
-    pub(super) fn is_consent_missing(&self) -> bool {
-        self.has_changed_executable && !self.is_accepted
+    pub(super) fn is_erased(&self) -> bool {
+        self.executable == ExecutableState::Erased
     }
 
-    pub(super) fn has_unknown_executable(&self) -> bool {
-        self.has_unknown_executable
+    /// With the consent, the peers count a changed executable as unchanged, because it may need their checkpoints to
+    /// finish its own check.
+    pub(super) fn describe_executable(&self, progress: ReplayProgress) -> ExecutableState {
+        let is_covered = self.majority_op >= progress.last_request_op.max(OpNumber(1));
+        match self.executable {
+            ExecutableState::Unchanged if is_covered => ExecutableState::Majority,
+            ExecutableState::Changed if self.is_accepted => ExecutableState::Unchanged,
+            executable => executable,
+        }
+    }
+
+    /// Records the executable in `heartbeat`, which may be this replica's own.
+    pub(super) fn record_heartbeat(
+        &mut self,
+        sender: ReplicaId,
+        heartbeat: &Heartbeat,
+        config: &ProtocolConfig,
+    ) {
+        match heartbeat.verdict.has_executable(config.executable_id) {
+            _ if heartbeat.replay.stage != ReplayStage::Finished => {}
+            true => self.equal_members.insert(sender),
+            false => self.equal_members.remove(sender),
+        }
+    }
+
+    /// Returns whether most voters are known to have finished their last replay with the running executable.
+    pub(super) fn is_majority_executable(&self, context: &StepContext) -> bool {
+        let membership = context.consensus.get_membership();
+        2 * membership.count_voters(self.equal_members.iter())
+            > membership.get_voters().count_replicas()
     }
 
     /// Records that the executor gets the requests at `descending_ops`.
@@ -103,11 +138,38 @@ impl ReplayConsent {
         context: &StepContext,
         inputs: &ReplayInputs<'_>,
     ) -> ReplayDecision {
-        let has_unchanged_majority = self.has_unchanged_majority(context);
+        let executable = self.describe_executable(progress);
+        let voter_count = context.consensus.get_membership().get_voters().count_replicas();
+        let erased_count = count_reports(&[ExecutableState::Erased], executable, context);
+        let unchanged_states = [ExecutableState::Unchanged, ExecutableState::Majority];
+        let unchanged_count = count_reports(&unchanged_states, executable, context);
+        // If no voter is changed or silent, no record of another executable is left.
+        let has_unchanged_majority =
+            2 * unchanged_count > voter_count || unchanged_count + erased_count == voter_count;
+        let may_peer_accept = has_unchanged_majority
+            || (inputs.recent_heartbeats.iter())
+                .any(|heartbeat| heartbeat.replay.executable == ExecutableState::Majority);
+        // A peer that may accept its own replay waits for the comparison at that later checkpoint.
+        let is_compared_later = may_peer_accept
+            && inputs.written.is_some_and(|(checkpoint, _)| {
+                let mut heartbeats = inputs.recent_heartbeats.iter();
+                heartbeats.any(|heartbeat| heartbeat.checkpoint.head.op > checkpoint.head.op)
+            });
         let mut finished_peers = (inputs.recent_heartbeats.iter())
             .filter(|heartbeat| heartbeat.replay.stage == ReplayStage::Finished);
-        let is_trusted = !self.has_changed_executable
-            && (has_unchanged_majority || finished_peers.clone().next().is_some());
+        // That peer had the evidence, and the results are compared with its own from now on.
+        let has_finished_peer = finished_peers.clone().next().is_some();
+        let are_requests_known = progress.is_complete() || inputs.written.is_some();
+        let is_trusted = match executable {
+            ExecutableState::Majority if are_requests_known => true,
+            ExecutableState::Majority | ExecutableState::Unchanged => {
+                has_unchanged_majority || has_finished_peer || is_compared_later
+            }
+            ExecutableState::Erased => {
+                erased_count == voter_count || has_finished_peer || is_compared_later
+            }
+            ExecutableState::Changed => false,
+        };
         // The cluster then refuses clients, and the operator chooses the state.
         let has_dispute =
             inputs.recent_heartbeats.iter().any(|heartbeat| heartbeat.replay.has_divergence);
@@ -129,8 +191,8 @@ impl ReplayConsent {
         };
         match progress.joined_op {
             Some(joined_op)
-                if self.has_changed_executable
-                    && !has_unchanged_majority
+                if self.has_changed_executable()
+                    && !may_peer_accept
                     && !finished_peers.any(may_report_digest)
                     && progress.last_request_op > progress.saved_op
                     && self
@@ -141,22 +203,6 @@ impl ReplayConsent {
             }
             _ => ReplayDecision::Wait,
         }
-    }
-
-    /// Returns whether no voter is known to have a changed executable, or most voters are known to have none.
-    fn has_unchanged_majority(&self, context: &StepContext) -> bool {
-        let membership = context.consensus.get_membership();
-        let count_voters = |is_changed: bool| {
-            let peers = (context.peers.iter_last_heartbeats())
-                .filter(|(_, heartbeat)| !heartbeat.replay.has_unknown_executable)
-                .map(|(id, heartbeat)| (id, heartbeat.replay.has_changed_executable));
-            let own = (context.id, self.has_changed_executable);
-            let replicas = peers.chain((!self.has_unknown_executable).then_some(own));
-            membership
-                .count_voters(replicas.filter(|&(_, flag)| flag == is_changed).map(|(id, _)| id))
-        };
-        count_voters(true) == 0
-            || 2 * count_voters(false) > membership.count_voters(membership.iter_replicas())
     }
 
     /// Returns whether the logs of a replication quorum satisfy `predicate`. A report counts only if it concerns the
@@ -177,4 +223,12 @@ impl ReplayConsent {
         let membership = context.consensus.get_membership();
         membership.find_replicated_value(logs.map(|(id, log)| (id, predicate(log))))
     }
+}
+
+/// Counts the voters that report one of `states`. `own` is the report of this replica.
+fn count_reports(states: &[ExecutableState], own: ExecutableState, context: &StepContext) -> usize {
+    let peers = (context.peers.iter_last_heartbeats())
+        .map(|(id, heartbeat)| (id, heartbeat.replay.executable));
+    let reports = peers.chain([(context.id, own)]).filter(|(_, state)| states.contains(state));
+    context.consensus.get_membership().count_voters(reports.map(|(id, _)| id))
 }

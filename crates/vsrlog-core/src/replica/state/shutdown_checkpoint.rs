@@ -16,6 +16,8 @@ use crate::types::{Instant, OpNumber};
 const MAX_OPTIONAL_CHECKPOINT_BYTES: u64 = 8 << 20;
 /// It ends before a container runtime's kill after 10 s.
 const MAX_DELAY: Duration = Duration::from_secs(8);
+/// How long a silent peer may still confirm the checkpoint. A busy machine can exceed the suspicion timeout.
+const MAX_PEER_SILENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub(in crate::replica) struct ShutdownCheckpoint {
@@ -76,6 +78,28 @@ impl StateManager {
             && (!health.is_executor_stalled(context) || self.apply_feed.is_waiting_for_checkpoint())
     }
 
+    /// Returns whether this replica awaits a peer's digest of the saved checkpoint, or a peer awaits its own. The stored
+    /// confirmation lets the next boot, or a backup, use that checkpoint without those peers.
+    fn is_confirmation_pending(&self, context: &StepContext) -> bool {
+        let saved_op = context.consensus.get_log().get_checkpoint().head.op;
+        let is_confirmed = self.determinism.get_confirmed_op() >= saved_op;
+        // The comparison follows the save within the same job.
+        let may_be_confirmed = is_confirmed || !self.checkpoints.can_capture();
+        context.peers.iter_last_heartbeats().any(|(id, heartbeat)| {
+            let age = context.peers.find_heartbeat_age(id, context.clock);
+            let is_working = context.consensus.get_membership().has_weight(id)
+                && age.is_some_and(|age| *age.start() < MAX_PEER_SILENCE)
+                && heartbeat.replay.stage == ReplayStage::Finished
+                && heartbeat.has_space
+                && !heartbeat.is_disk_stalled;
+            let is_peer_unconfirmed = heartbeat.checkpoint.head.op == saved_op
+                && heartbeat.verdict.find_confirmed_op().is_some_and(|op| op < saved_op);
+            is_working
+                && (!is_confirmed && heartbeat.checkpoint.head.op < saved_op
+                    || may_be_confirmed && is_peer_unconfirmed)
+        })
+    }
+
     pub(in crate::replica) fn must_delay_shutdown(
         &self,
         context: &StepContext,
@@ -89,10 +113,12 @@ impl StateManager {
         }
         let (feed, saved_op) =
             (&self.apply_feed, context.consensus.get_log().get_checkpoint().head.op);
+        let is_confirmation_pending = self.is_confirmation_pending(context);
         if !has_quorum {
             // No entry can follow, but a committed `Checkpoint` entry needs no peer.
             return feed.get_last_checkpoint_op() > saved_op
-                || feed.get_sent_op() < context.consensus.get_commit();
+                || feed.get_sent_op() < context.consensus.get_commit()
+                || is_confirmation_pending;
         }
         let heartbeats = context.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
         let mut remaining =
@@ -114,14 +140,14 @@ impl StateManager {
                 .filter(|(_, heartbeat)| heartbeat.has_space && !heartbeat.is_disk_stalled);
             let can_commit = context.count_voters_with_self(working.map(|(id, _)| id))
                 >= context.consensus.get_membership().get_replication_quorum();
-            return !is_saved && can_commit || is_awaited && is_recent;
+            return !is_saved && can_commit || is_awaited && is_recent || is_confirmation_pending;
         }
         // Of two replicas that shut down at the same time, at least one learns of the other.
         let has_echoed = |heartbeat: &Heartbeat| {
             heartbeat.echo_boot_id == context.boot_id && heartbeat.echo >= shutdown.announced_at
         };
-        !is_saved
-            && is_recent
-            && (saved_op < shutdown.optional_op || !heartbeats.clone().all(has_echoed))
+        let is_checkpoint_pending =
+            !is_saved && (saved_op < shutdown.optional_op || !heartbeats.clone().all(has_echoed));
+        is_recent && (is_checkpoint_pending || is_confirmation_pending)
     }
 }

@@ -305,6 +305,13 @@ impl StateManager {
                     && checkpoint != context.consensus.get_log().get_checkpoint()
             })
             .collect();
+        // A later checkpoint may be that of a wrong minority.
+        let is_confirmed = |checkpoint: &CheckpointDescriptor| {
+            self.replay_check.is_confirmed_replacement(checkpoint.head.op)
+        };
+        if self.state_transfer.abandoned.is_none() && usable.iter().any(is_confirmed) {
+            usable.retain(is_confirmed);
+        }
         // Of several checkpoints at one op, that of a single replica is the likeliest to be wrong.
         let get_rank = |checkpoint: &CheckpointDescriptor| {
             let source_replicas = (heartbeats.clone()).filter(|heartbeat| {

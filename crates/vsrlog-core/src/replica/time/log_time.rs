@@ -15,6 +15,7 @@ use crate::operator::OperatorError;
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::{Action, Actions, TraceEvent};
 use crate::replica::context::StepContext;
+use crate::replica::state::StateManager;
 use crate::replica::time::clock::Clock;
 use crate::replica::time::service_time::{MonotonicSample, ServiceTime, StallCause};
 use crate::replica::time::steady_clock::{ClockReading, ClockSample, SteadyClock};
@@ -255,8 +256,8 @@ impl LogTime {
         }
     }
 
-    /// Records whether this replica is a primary that cannot commit. Call it at every tick.
-    pub(in crate::replica) fn track_outage(&mut self, context: &StepContext) {
+    /// Records whether this replica is a primary that cannot serve clients. Call it at every tick.
+    pub(in crate::replica) fn track_outage(&mut self, context: &StepContext, state: &StateManager) {
         let commit = context.consensus.get_commit();
         let cause = if !context.consensus.is_primary() {
             None
@@ -266,6 +267,7 @@ impl LogTime {
             .consensus
             .find_primary()
             .is_some_and(|primary| primary.admission.is_loading_sessions())
+            || state.are_all_replays_unchecked(context)
         {
             Some(StallCause::Replay)
         } else {

@@ -22,7 +22,7 @@ pub(super) struct MonotonicSample {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum StallCause {
     NoQuorum,
-    /// It admits no request before it has applied the log, as after a restart.
+    /// It admits no request before it has applied the log, or no replica answers before its replay is checked.
     Replay,
     UncommittedEntry,
 }
@@ -52,7 +52,10 @@ impl ServiceTime {
         commit: OpNumber,
         cause: Option<StallCause>,
     ) {
-        if self.stall.is_some_and(|stall| cause.is_none() || stall.commit != commit) {
+        // Entries commit during the check of a replay, but no client gets an answer.
+        let has_progressed =
+            |stall: Stall| stall.commit != commit && cause != Some(StallCause::Replay);
+        if self.stall.is_some_and(|stall| cause.is_none() || has_progressed(stall)) {
             self.past_outage_duration = self.find_outage_duration(now).unwrap_or_default();
             self.stall = None;
         }

@@ -36,6 +36,9 @@ impl StateManager {
         if sender == context.id {
             self.determinism.expire_peer_disputes(heartbeat.heard);
         }
+        if let Some(op) = self.replay_check.update_majority_op(context, sender, heartbeat) {
+            self.determinism.majority_op = op;
+        }
         let saved = (
             context.consensus.get_log().get_checkpoint().manifest,
             self.checkpoints.get_checkpoint_digest(context),

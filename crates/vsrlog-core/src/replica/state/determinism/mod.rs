@@ -28,6 +28,7 @@ use std::collections::VecDeque;
 use self::reports::{MAX_COMPARED_OPS, Report, ReportSet, Reports, Source};
 use self::rule::Agreement;
 use crate::checkpoint::{CheckpointDescriptor, ChunkId};
+use crate::config::ProtocolConfig;
 use crate::message::{Heartbeat, ReplyMark, StateOrigin};
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::storage::StoredState;
@@ -61,6 +62,11 @@ pub(in crate::replica) struct Determinism {
     saved_shared_op: OpNumber,
     /// See [`VerdictRecord::find_confirmed_op`]. Fixed logic cannot diverge, so it saves that write.
     confirmed_op: Option<OpNumber>,
+    /// The op of the boot's checkpoint if a release up to 0.2.0 saved it, and so recorded no confirmation. One equal
+    /// peer confirms it, and verified logic needs none.
+    unrecorded_op: Option<OpNumber>,
+    /// See [`VerdictRecord::get_majority_op`].
+    majority_op: OpNumber,
     /// The peers that this replica has recently heard.
     heard: ReplicaSet,
     verdict: Option<Verdict>,
@@ -82,11 +88,14 @@ impl Determinism {
     pub(in crate::replica) fn new(
         own_id: ReplicaId,
         stored: &StoredState,
-        has_fixed_logic: bool,
+        config: &ProtocolConfig,
     ) -> Self {
-        let confirmed_op = stored.durable_state.verdict.find_confirmed_op().unwrap_or_default();
-        let confirmed_op = (!has_fixed_logic).then_some(confirmed_op);
         let (record, shared_op) = (stored.durable_state.verdict, stored.durable_state.shared_op);
+        let is_unrecorded = record.find_verdict().is_none() && record.find_confirmed_op().is_none();
+        let unrecorded_op = is_unrecorded.then_some(stored.checkpoint.head.op);
+        let presumed_op = unrecorded_op.filter(|_| config.has_verified_logic);
+        let confirmed_op = record.find_confirmed_op().or(presumed_op).unwrap_or_default();
+        let confirmed_op = config.checks_replay.then_some(confirmed_op);
         let must_stop = record.find_outvoted_checkpoint(stored.checkpoint.head.op).is_some();
         Self {
             own_id,
@@ -100,6 +109,8 @@ impl Determinism {
             stop_at: must_stop.then_some(Instant(0)),
             kept_op: record.kept_op,
             confirmed_op,
+            unrecorded_op,
+            majority_op: stored.get_majority_op(),
             latest_kept_op: record.kept_op,
             written: (record.with_confirmed_op(confirmed_op), shared_op),
             ..Self::default()
@@ -233,7 +244,19 @@ impl Determinism {
 
     /// Returns the record for the superblock, from which a backup learns whether the checkpoint is confirmed.
     pub(in crate::replica) fn get_stored_record(&self) -> VerdictRecord {
-        self.get_record().with_confirmed_op(self.confirmed_op)
+        self.get_record().with_confirmed_op(self.confirmed_op).with_majority_op(self.majority_op)
+    }
+
+    /// Returns the record for a heartbeat.
+    pub(super) fn describe_verdict(&self, config: &ProtocolConfig) -> VerdictRecord {
+        let record = self.get_record().with_confirmed_op(self.confirmed_op);
+        let may_need_consent = config.checks_replay && !config.has_verified_logic;
+        if may_need_consent { record.with_executable(config.executable_id) } else { record }
+    }
+
+    /// Returns the op of this replica's last checkpoint that its peers have confirmed.
+    pub(super) fn get_confirmed_op(&self) -> OpNumber {
+        self.confirmed_op.unwrap_or_default()
     }
 
     pub(in crate::replica) fn get_saved_shared_op(&self) -> OpNumber {
@@ -445,7 +468,10 @@ impl Determinism {
         {
             self.uncaptured_op = self.uncaptured_op.max(report_set.op + 1);
         }
-        if report_set.is_confirmed_by_running(self.heard, membership) {
+        let has_equal_peer = report_set.iter_equal().count() > 1 && !report_set.has_difference();
+        if report_set.is_confirmed_by_running(self.heard, membership)
+            || self.unrecorded_op == Some(report_set.op) && has_equal_peer
+        {
             self.confirmed_op = self.confirmed_op.map(|op| op.max(report_set.op));
         }
         if let Some(unanimous_op) = report_set.find_confirmation()

@@ -1,0 +1,234 @@
+//! The evidence with which a restarted replica answers: stored confirmations, and the executables of the voters.
+
+use vsrlog_core::TraceEvent;
+use vsrlog_core::message::RecoveryState;
+use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, Nondeterminism, Stage};
+
+use crate::replay::*;
+use crate::script::*;
+
+fn is_ready(cluster: &Cluster, replica: ReplicaId) -> bool {
+    cluster.is_running(replica) && cluster.get_status(replica).is_ready()
+}
+
+#[track_caller]
+fn assert_none_is_ready(cluster: &mut Cluster, replicas: &[ReplicaId]) {
+    let is_any_ready = |cluster: &Cluster| replicas.iter().any(|&id| is_ready(cluster, id));
+    assert!(!cluster.run_until(30 * SECOND, is_any_ready), "{cluster}");
+}
+
+#[track_caller]
+fn assert_replicas_respond(cluster: &mut Cluster, client: ClientId, replicas: &[ReplicaId]) {
+    let are_ready = |cluster: &Cluster| replicas.iter().all(|&id| is_ready(cluster, id));
+    assert!(cluster.run_until(5 * SECOND, are_ready), "{cluster}");
+    let answer = cluster.commit_request(client);
+    cluster.assert_state(client, answer);
+}
+
+fn upgrade_in_turn(cluster: &mut Cluster, client: ClientId, replicas: &[ReplicaId], id: u64) {
+    for &replica in replicas {
+        restart_with_executable(cluster, &[replica], id);
+        assert_replicas_respond(cluster, client, &[replica]);
+        cluster.run_for(SECOND / 10);
+    }
+}
+
+/// Commits requests, each of which is followed by an idle checkpoint.
+fn take_checkpoints(cluster: &mut Cluster, client: ClientId, checkpoint_count: usize) {
+    for _ in 0..checkpoint_count {
+        cluster.commit_request(client);
+        cluster.run_for(2 * SECOND);
+    }
+}
+
+#[test]
+fn silent_voter_does_not_count_as_unchanged_after_another_restart() {
+    let (mut cluster, client) = start_with_large_state(3);
+    upgrade_in_turn(&mut cluster, client, &[C], UPGRADED_EXECUTABLE_ID);
+    cluster.kill_replica(C);
+    cluster.commit_request(client);
+    [A, B].into_iter().for_each(|replica| cluster.kill_replica(replica));
+    cluster.erase_disk(B);
+    // The changed voter does not stop before B has recovered.
+    cluster.stall_stage(A, Stage::Apply);
+    restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
+    cluster.wait_until(|cluster| cluster.get_status(B).standing == RecoveryState::Verified);
+    cluster.run_for(SECOND);
+
+    [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+    cluster.resume_stage(A, Stage::Apply);
+    cluster.run_for(SECOND);
+    restart_replicas(&mut cluster, &[B, C], None);
+    assert_none_is_ready(&mut cluster, &[B, C]);
+
+    restart_with_executable(&mut cluster, &[A], 1);
+    assert_all_respond(&mut cluster, client);
+}
+
+#[test]
+fn lagging_and_erased_voters_fetch_the_confirmed_checkpoint_of_the_third() {
+    let (mut cluster, client) = start_with_options(create_options(3));
+    upgrade_in_turn(&mut cluster, client, &[C], UPGRADED_EXECUTABLE_ID);
+    cluster.kill_replica(C);
+    take_checkpoints(&mut cluster, client, 2);
+    [A, B].into_iter().for_each(|replica| cluster.kill_replica(replica));
+    cluster.erase_disk(B);
+
+    restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
+    assert_replicas_respond(&mut cluster, client, &[A, B, C]);
+    assert_eq!([B, C].map(|replica| cluster.get_status(replica).transfer_count), [1, 1]);
+}
+
+#[test]
+fn two_of_three_voters_become_ready_after_an_upgrade_although_one_lags() {
+    for (is_killed, accepted_op) in [(false, 0), (false, u64::MAX), (true, 0)] {
+        let (mut cluster, client) = start_with_options(create_options(3));
+        shut_down_replicas(&mut cluster, &[B]);
+        take_checkpoints(&mut cluster, client, 2);
+        if is_killed {
+            [A, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+        } else {
+            shut_down_replicas(&mut cluster, &[A, C]);
+        }
+        cluster.run_for(SECOND);
+
+        for replica in [A, B] {
+            cluster.set_accepted_executable_op(replica, OpNumber(accepted_op));
+        }
+        restart_with_executable(&mut cluster, &[A, B], UPGRADED_EXECUTABLE_ID);
+        assert_replicas_respond(&mut cluster, client, &[A, B]);
+    }
+}
+
+#[test]
+fn wrong_minority_does_not_answer_after_an_upgrade_with_an_absent_member() {
+    let (mut cluster, _) = prepare_minority_checkpoints(Some(Nondeterminism::State));
+    restart_with_executable(&mut cluster, &[A, C], UPGRADED_EXECUTABLE_ID);
+    assert_none_is_ready(&mut cluster, &[C]);
+    assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
+}
+
+#[test]
+fn wrong_minority_does_not_answer_beside_peers_that_have_started_first() {
+    for is_stalled in [false, true] {
+        let (mut cluster, client) = prepare_minority_checkpoints(Some(Nondeterminism::State));
+        // The last heartbeats of C expire in transit.
+        cluster.run_for(SECOND);
+        restart_replicas(&mut cluster, &[A, B], None);
+        if is_stalled {
+            [A, B].into_iter().for_each(|id| cluster.stall_stage(id, Stage::Checkpoint));
+        } else {
+            assert_replicas_respond(&mut cluster, client, &[A, B]);
+        }
+        cluster.run_for(3 * SECOND);
+        restart_replicas(&mut cluster, &[C], None);
+        assert_none_is_ready(&mut cluster, &[C]);
+    }
+}
+
+#[test]
+fn lagging_replica_does_not_fetch_the_later_checkpoint_of_a_minority() {
+    let (mut cluster, client) = start_with_options(create_options(5));
+    let replicas: Vec<_> = cluster.iter_replicas().collect();
+    cluster.kill_replica(B);
+    take_checkpoints(&mut cluster, client, 3);
+    let confirmed = cluster.get_status(A).checkpoint;
+    replicas[2..].iter().for_each(|&id| cluster.stall_stage(id, Stage::Checkpoint));
+    take_checkpoints(&mut cluster, client, 1);
+    assert_ne!(cluster.get_status(A).checkpoint, confirmed);
+    replicas.iter().filter(|&&id| id != B).for_each(|&id| cluster.kill_replica(id));
+    cluster.run_for(SECOND);
+
+    let saved = cluster.get_disk(B).scan_log().unwrap().get_stored_state().checkpoint;
+    restart_replicas(&mut cluster, &replicas, None);
+    cluster.wait_until(|cluster| cluster.get_status(B).checkpoint != saved);
+    assert_eq!(cluster.get_status(B).checkpoint, confirmed);
+}
+
+#[test]
+fn voter_that_ran_the_executable_of_most_voters_starts_beside_a_changed_one() {
+    for restart_count in [1, 2] {
+        let (mut cluster, client) = start_with_large_state(3);
+        upgrade_in_turn(&mut cluster, client, &[A, B], UPGRADED_EXECUTABLE_ID);
+        cluster.commit_request(client);
+        cluster.run_for(SECOND / 10);
+        [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+
+        for _ in 0..restart_count {
+            cluster.run_for(SECOND);
+            restart_replicas(&mut cluster, &[A], None);
+        }
+        restart_with_executable(&mut cluster, &[C], UPGRADED_EXECUTABLE_ID);
+        assert_replicas_respond(&mut cluster, client, &[A, C]);
+    }
+}
+
+#[test]
+fn executable_of_most_voters_does_not_accept_the_requests_after_their_rollback() {
+    let (mut cluster, client) = start_with_large_state(3);
+    upgrade_in_turn(&mut cluster, client, &[A, B], UPGRADED_EXECUTABLE_ID);
+    cluster.kill_replica(A);
+    upgrade_in_turn(&mut cluster, client, &[B], 1);
+    [B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+
+    // The second start finds the requests in the log of A.
+    for _ in 0..2 {
+        cluster.run_for(SECOND);
+        restart_with_executable(&mut cluster, &[A, C], UPGRADED_EXECUTABLE_ID);
+        assert_none_is_ready(&mut cluster, &[A, C]);
+    }
+}
+
+#[test]
+fn erased_replica_is_compared_with_the_unchanged_majority_after_a_crash() {
+    let (mut cluster, client) = start_with_large_state(3);
+    [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+    cluster.erase_disk(C);
+    [A, B].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+    cluster.run_for(SECOND);
+
+    restart_replicas(&mut cluster, &[A, B, C], None);
+    assert!(!cluster.run_until(3 * SECOND, |cluster| is_ready(cluster, C)), "{cluster}");
+    [A, B].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
+    assert_replicas_respond(&mut cluster, client, &[A, B, C]);
+}
+
+#[test]
+fn shutdown_waits_for_the_confirmation_by_a_slower_peer() {
+    for (replicas, delay) in [(&[A, B, C][..], 2 * SECOND), (&[C], SECOND / 10)] {
+        let (mut cluster, client) = start_with_options(create_options(3));
+        let op = cluster.commit_request(client).op;
+        cluster.run_for(SECOND / 100);
+        [A, B].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+        replicas.iter().for_each(|&replica| cluster.shut_down_replica(replica));
+        cluster.run_for(delay);
+        assert!(
+            cluster.is_running(C) && cluster.get_status(C).checkpoint.head.op > op,
+            "{cluster}"
+        );
+
+        [A, B].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
+        assert!(cluster.run_until(SECOND, |cluster| !cluster.is_running(C)), "{cluster}");
+    }
+}
+
+#[test]
+fn wait_for_a_confirmation_does_not_count_toward_a_timer() {
+    let delay = 10 * SECOND;
+    let options = ClusterOptions { timer_delay: Some(delay), ..create_options(3) };
+    let (mut cluster, client) = start_with_options(options);
+    assert!(cluster.run_until(2 * delay, Cluster::have_timers_fired));
+    cluster.run_for(2 * SECOND);
+    [A, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+    let op = cluster.commit_request(client).op;
+    cluster.wait_until(|cluster| cluster.get_status(B).checkpoint.head.op > op);
+
+    restart_replicas(&mut cluster, &[A, B, C], None);
+    [A, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+    assert_none_is_ready(&mut cluster, &[A, B, C]);
+    [A, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
+    cluster.run_for(delay / 2);
+    assert!(!cluster.have_timers_fired(), "the wait has counted as running time");
+    assert!(cluster.run_until(delay, Cluster::have_timers_fired), "{cluster}");
+}
