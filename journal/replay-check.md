@@ -61,6 +61,36 @@ The rejected options were examined by reasoning.
 | Consent only up to the op in the error | Clients' requests commit during a refused start, so each start would name a higher op. The consent covers the whole replay from a checkpoint before that op. |
 | No exception for the ledger | Its upgrade after a crash would need the old release first, although tests replay the logs of every release. |
 
+## One invariant
+
+The fixes above were patched case by case. They kept their knowledge in memory, took a silent voter for an unchanged one, and ended one wait after 10 s.
+Testers found a loss, a wrong answer and four hangs in them. One rule has replaced those cases:
+
+**A replica answers from a state, saves it or lets it replace another only with evidence from the disks of a quorum, or with the operator's consent.
+A silent or erased peer is no evidence, and a timeout ends only the wait for a comparison.**
+
+| Part of the state | Evidence |
+|---|---|
+| The stored checkpoint | A quorum has a checkpoint there or later, and the digests are compared. Or a replica has stored that a quorum had it, and the heard directories do not refute that. |
+| The requests after it | A peer has an equal later checkpoint. Or the executable is unchanged, and so are those of most voters, or of all that have a record. Or the replica has stored that most voters ran its executable while its log received those requests. Or a peer that answers had such evidence. Or too few logs held them for a commit. |
+
+The confirmed op, the op of the majority and the executable use fields of the verdict's record that are zero without a verdict, so neither the format nor the wire version changes.
+
+| Option | Result |
+|---|---|
+| Store which peers were changed | Not built. The first start may end before it hears them. |
+| A flag for the majority's executable, without an op | Rejected: the others can roll back while this replica is down, and its next start fetches their requests into its log. |
+| Trust every checkpoint of 0.2.0, which recorded no confirmation | Rejected: a wrong one would spread if a member is late. One equal peer confirms it, and the ledger's needs none. |
+| Take the shutdown marker of 0.2.0 as its confirmation | Failed: replicas that stop together write no marker. |
+| Wait for the confirmation only from linked peers at a shutdown | Failed in 3 of 24 shutdowns at a load average of 300, probably because a paused peer was unlinked. A peer now counts for a second. |
+| Let an erased replica save nothing before a peer answers | Failed in seed 2420: the owner of an unconfirmed checkpoint waited for the erased ones. They may now save on their way to it. |
+
+Three exceptions remain, because the alternative stops a correct cluster:
+
+- If all peers that could confirm a checkpoint have full disks, its owner answers. Nothing else could receive the deletion that frees them.
+- A replica whose log cannot reach a peer's checkpoint fetches that one, confirmed or not, and its copy then counts toward the quorum.
+- The [output check](bugs/caveats-2-restored-replica-pays-twice.md) releases a reply after 400 ms. Its reference can be a single replica, whose failure the cluster must survive.
+
 ## What failed
 
 - The first draft accepted a replay as soon as no peer had run longer. A lagging replica then answered before it reached its peers' checkpoint.
