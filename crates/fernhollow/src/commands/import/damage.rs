@@ -33,6 +33,18 @@ pub(super) struct DamageDetector<'a> {
     has_other_number: [bool; 2],
     /// Whether that column has a value that is no number.
     has_text: bool,
+    /// The index of the column after the last required one. A missing cell moves its value into that one.
+    following_index: usize,
+    /// The first row that omits cells at its end.
+    short_line: Option<u64>,
+    /// Whether a row with all cells has a number at `following_index`.
+    has_following_number: bool,
+}
+
+/// Returns whether `text` consists of digits, which may be in groups of three.
+fn is_whole_number(text: &str) -> bool {
+    let mut groups = text.split(|character: char| !character.is_alphanumeric());
+    groups.next().is_some_and(is_digits) && groups.all(|group| is_digits(group) && group.len() == 3)
 }
 
 impl<'a> DamageDetector<'a> {
@@ -52,6 +64,12 @@ impl<'a> DamageDetector<'a> {
             split_amounts: [None, None],
             has_other_number: [false; 2],
             has_text: false,
+            following_index: (schema.required.iter())
+                .filter_map(|column| header.find_index(column))
+                .max()
+                .map_or(0, |index| index + 1),
+            short_line: None,
+            has_following_number: false,
         }
     }
 
@@ -107,6 +125,16 @@ impl<'a> DamageDetector<'a> {
         }
         self.check_quoted_lines(text, 1)?;
         self.note_split_amount(line, record, text);
+        if record.len() < self.header.names.len() {
+            self.short_line.get_or_insert(line);
+        } else if let Some(cell) = record.get(self.following_index) {
+            let is_digit = |character: char| character.is_ascii_digit();
+            self.has_following_number |= cell.contains(is_digit)
+                && cell
+                    .trim_start_matches(['-', '+'])
+                    .chars()
+                    .all(|character| is_digit(character) || ".,".contains(character));
+        }
         Ok(())
     }
 
@@ -120,15 +148,18 @@ impl<'a> DamageDetector<'a> {
         if self.is_sum_trusted() || !text.contains(['\r', '\n']) {
             return Ok(());
         }
-        let lines = text
-            .split(['\r', '\n'])
-            .map(|line| Vec::from_iter(line.split(char::from(self.delimiter))));
         let min_field_count = self.header.names.len().min(2);
+        let is_row =
+            |fields: Vec<&str>| fields.len() >= min_field_count && self.resembles_row(&fields);
+        // The quotes of a line may be stray ones, or enclose delimiters.
+        let is_row_line = |line: &&str| {
+            let mut builder = csv::ReaderBuilder::new();
+            let mut reader = builder.delimiter(self.delimiter).from_reader(line.as_bytes());
+            is_row(line.split(char::from(self.delimiter)).collect())
+                || reader.headers().is_ok_and(|fields| is_row(fields.iter().collect()))
+        };
         ensure!(
-            lines
-                .filter(|fields| fields.len() >= min_field_count && self.resembles_row(fields))
-                .count()
-                <= max_row_count,
+            text.split(['\r', '\n']).filter(is_row_line).count() <= max_row_count,
             "a quoted field contains lines that resemble rows; remove the stray quotes, or, {}",
             self.describe_override()
         );
@@ -179,12 +210,14 @@ impl<'a> DamageDetector<'a> {
     fn note_split_amount(&mut self, line: u64, record: &StringRecord, text: &str) {
         let Some(index) = self.amount_index.filter(|_| self.delimiter == b',') else { return };
         let Some(rest) = record.get(index + 1).filter(|rest| !rest.is_empty()) else { return };
-        let digits = record[index].trim_start_matches(['-', '+']);
-        let (group, fraction) = rest.split_once('.').unwrap_or((rest, "0"));
+        let digits = record[index].trim_start_matches(['-', '+', '(']);
+        let unsigned_rest = rest.trim_end_matches(['-', '+', ')']);
+        let (group, fraction) = unsigned_rest.split_once('.').unwrap_or((unsigned_rest, "0"));
         let is_number = is_digits(group.trim_start_matches('-')) && is_digits(fraction);
         let may_continue = is_number
-            && is_digits(digits)
-            && (digits.len() <= 3 && group.len() == 3 || rest.len() <= self.options.decimals)
+            && is_whole_number(digits)
+            && (digits.len() <= 3 && group.len() == 3
+                || unsigned_rest.len() <= self.options.decimals)
             && text.contains(&format!("{digits},{rest}"));
         self.has_text |= !is_number;
         let shape = usize::from(rest.contains('.'));
@@ -204,6 +237,14 @@ impl<'a> DamageDetector<'a> {
             row_count > 0 || self.options.assumes_intact || is_sum_conclusive,
             "it has no row after its header; if the file is intact, pass --assume-intact"
         );
+        if let Some(line) =
+            self.short_line.filter(|_| self.has_following_number && self.amount_index.is_some())
+        {
+            bail!(
+                "line {line}: it has fewer fields than the header, so a number may have moved into another column; add its empty fields, or, {}",
+                self.describe_override()
+            );
+        }
         // A whole number is an ordinary value of each column that is read.
         let is_read = self
             .amount_index

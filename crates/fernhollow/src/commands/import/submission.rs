@@ -166,7 +166,7 @@ async fn may_be_running(
     Ok(has_decided_id)
 }
 
-/// Returns the final states of the rows and, if any is pending, a new attempt with its number.
+/// Returns the final states of the rows and a new attempt with its number, unless the import is finished.
 async fn take_over_import(
     markers: Markers<'_>,
     file: &ImportFile,
@@ -175,7 +175,10 @@ async fn take_over_import(
     // These states are not final. They keep a refused or finished file from fencing an import that is running.
     let (attempts, mut number) = markers.list_attempts(kind).await?;
     let (states, removed_legacy_keys) = read_states(client, &attempts, file).await?;
-    if list_pending_indexes(file, &states).is_empty() {
+    // An attempt with another file may still pay rows that this one lacks.
+    let has_other_rows = (attempts.last().and_then(|attempt| attempt.file))
+        .is_some_and(|other| other.rows_hash != file.summary.rows_hash);
+    if list_pending_indexes(file, &states).is_empty() && !has_other_rows {
         return Ok((states, None));
     }
     let attempt = loop {
