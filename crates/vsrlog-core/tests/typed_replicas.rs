@@ -1,13 +1,15 @@
 //! Replicas write equal bytes for equal typed values, and bound the memory of a request.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::hint::black_box;
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointWriter, ChunkId, MemoryChunkStore};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::typed::{TypedStateMachine, decode_output, encode_input};
+use vsrlog_core::value::STATE_STACK_BYTES;
 
 trait Value: Clone + PartialEq + Serialize + DeserializeOwned + Send + 'static {}
 impl<T: Clone + PartialEq + Serialize + DeserializeOwned + Send + 'static> Value for T {}
@@ -168,4 +170,48 @@ fn large_buffered_request_is_accepted() {
 fn few_large_buffered_elements_are_refused() {
     let request = Tagged::Store { slots: vec![None::<()>; 5000] };
     assert!(!is_within_limit::<Tagged<Vec<Option<[[u64; 32]; 32]>>>>(request));
+}
+
+#[test]
+fn nested_state_with_large_frames_is_refused_without_a_stack_overflow() {
+    const FRAME_BYTES: usize = 128 << 10;
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
+    struct Node<const IS_ENCODER_LARGE: bool>(
+        #[serde(serialize_with = "serialize_next", deserialize_with = "deserialize_next")]
+        Option<Box<Node<IS_ENCODER_LARGE>>>,
+    );
+    #[inline(never)]
+    fn call_in_large_frame<R>(call: impl FnOnce() -> R) -> R {
+        let buffer = [0_u8; FRAME_BYTES];
+        black_box(&buffer);
+        let result = call();
+        black_box(&buffer);
+        result
+    }
+    fn serialize_next<S: Serializer, const IS_LARGE: bool>(
+        next: &Option<Box<Node<IS_LARGE>>>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let serialize = || next.serialize(serializer);
+        if IS_LARGE { call_in_large_frame(serialize) } else { serialize() }
+    }
+    fn deserialize_next<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        call_in_large_frame(|| T::deserialize(deserializer))
+    }
+    fn check_depths<const IS_ENCODER_LARGE: bool>() {
+        let create_list = |depth| {
+            (0..depth).fold(Node::<IS_ENCODER_LARGE>(None), |next, _| Node(Some(Box::new(next))))
+        };
+        write_checkpoint(create_list(STATE_STACK_BYTES / FRAME_BYTES / 4));
+        let initial = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
+        let mut snapshot = Register(Some(create_list(STATE_STACK_BYTES / FRAME_BYTES))).capture();
+        let error = snapshot.write_to(&mut CheckpointWriter::new(&initial)).unwrap_err();
+        assert!(error.to_string().contains("bytes of stack"), "{error}");
+    }
+    for check in [check_depths::<false>, check_depths::<true>] {
+        let thread = std::thread::Builder::new().stack_size(STATE_STACK_BYTES).spawn(check);
+        thread.unwrap().join().unwrap();
+    }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, forward_to_deserialize_any};
 use super::aliases::NameTrace;
 use super::document::Position;
 use super::order::get_base_name;
+use super::stack_limit::StackLimit;
 use super::tuple::TupleVisitor;
 use super::{BUFFERED_ELEMENT_BYTES, Limits, NEW_NAME, ValueError, find_name, tag};
 
@@ -47,6 +48,7 @@ pub(super) struct Decoder<'de> {
     names: Vec<&'de str>,
     limits: Limits,
     depth: usize,
+    stack_limit: StackLimit,
     /// The sizes of the types of all values so far, and of each occurrence of a name.
     decoded_bytes: usize,
     /// The name of the field or variant whose value is being decoded.
@@ -78,6 +80,7 @@ impl<'de> Decoder<'de> {
             names,
             limits,
             depth,
+            stack_limit: StackLimit::new(),
             decoded_bytes,
             last_name,
             trace,
@@ -249,6 +252,7 @@ impl<'de> Decoder<'de> {
         if self.depth == self.limits.max_depth {
             return Err(ValueError::new("the value is nested too deeply"));
         }
+        self.stack_limit.check_usage()?;
         self.depth += 1;
         let value = decode(self)?;
         self.depth -= 1;

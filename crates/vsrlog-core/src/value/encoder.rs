@@ -8,6 +8,7 @@ use serde::ser::{self, Serialize};
 use super::byte_sequence::{extract_byte, is_byte};
 use super::fingerprint::{hash_bytes, mix_hashes};
 use super::order::{get_base_name, is_hashed};
+use super::stack_limit::StackLimit;
 use super::trace::{Collection, CollectionKind, EncodingTrace};
 use super::{MAX_ENCODED_DEPTH, NEW_NAME, SetEncoding, ValueError, tag};
 
@@ -22,6 +23,7 @@ pub(super) struct Encoder {
     name_count: usize,
     set_encoding: SetEncoding,
     depth: usize,
+    stack_limit: StackLimit,
     trace: Option<EncodingTrace>,
     /// The [path](Collection::path) of the next value, if there is a `trace`.
     path: u64,
@@ -41,6 +43,7 @@ impl Encoder {
             name_count: 0,
             set_encoding,
             depth: 0,
+            stack_limit: StackLimit::new(),
             trace: None,
             path: 0,
             last_component: 0,
@@ -107,7 +110,7 @@ impl Encoder {
                 "the value has over {MAX_ENCODED_DEPTH} levels of nesting"
             )));
         }
-        Ok(())
+        self.stack_limit.check_usage()
     }
 
     #[inline]
@@ -129,6 +132,7 @@ impl Encoder {
     fn compute_sort_key(&self, key: &impl Serialize) -> Result<Vec<u8>> {
         let mut encoder = Self {
             depth: self.depth,
+            stack_limit: self.stack_limit,
             is_sort_key: true,
             ..Self::new(Vec::new(), self.set_encoding)
         };

@@ -124,6 +124,7 @@ mod tests {
     use serde::{Deserialize, Deserializer, Serializer};
 
     use super::*;
+    use crate::value::{compute_message_digest, encode_value};
 
     /// A set that is written as a list in its iteration order.
     struct ListedSet<T, S = RandomState>(HashSet<T, S>);
@@ -189,21 +190,64 @@ mod tests {
         assert_eq!(count_digests(lists().map(IndexSet::<u8>::from_iter)), 2);
     }
 
+    trait Map: Clone + FromIterator<(u32, u64)> + IntoIterator<Item = (u32, u64)> {}
+    impl<S: BuildHasher + Clone + Default> Map for HashMap<u32, u64, S> {}
+
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
+    #[serde(from = "(Vec<u32>, Vec<u64>)", into = "(Vec<u32>, Vec<u64>)")]
+    struct Columns<M: Map>(M);
+
+    impl<M: Map> From<(Vec<u32>, Vec<u64>)> for Columns<M> {
+        fn from((keys, values): (Vec<u32>, Vec<u64>)) -> Self {
+            Self(keys.into_iter().zip(values).collect())
+        }
+    }
+
+    impl<M: Map> From<Columns<M>> for (Vec<u32>, Vec<u64>) {
+        fn from(columns: Columns<M>) -> Self {
+            columns.0.into_iter().unzip()
+        }
+    }
+
+    /// An open bug: the bytes do not say which permutations the type undoes.
+    #[test]
+    #[should_panic(expected = "different states have one digest")]
+    fn pairing_of_keys_and_values_in_two_lists_counts() {
+        let create_state = |step: u64| {
+            Columns(HashMap::<_, _>::from_iter(
+                (0..20).map(|key| (key, u64::from(key) * step % 20)),
+            ))
+        };
+        assert_eq!(count_digests([1, 3].map(create_state)), 2, "different states have one digest");
+    }
+
+    /// An open bug: no decoding shows that the order of these lists varies.
+    #[test]
+    #[should_panic(expected = "equal states have several digests")]
+    fn keys_and_values_of_a_map_with_a_fixed_hasher_have_one_digest() {
+        let create_state = |capacity| {
+            let hasher = BuildHasherDefault::<DefaultHasher>::default();
+            let mut map = HashMap::with_capacity_and_hasher(capacity, hasher);
+            map.extend((0..20).map(|key| (key, u64::from(key))));
+            Columns(map)
+        };
+        let digest_count = count_digests([0, 100, 1000].map(create_state));
+        assert_eq!(digest_count, 1, "equal states have several digests");
+    }
+
+    /// An open bug: the digest of a reply covers the order of every list.
+    #[test]
+    #[should_panic(expected = "equal replies have several digests")]
+    fn replies_with_a_listed_hash_set_have_one_digest() {
+        let [first, second] = [(); 2].map(|()| {
+            let reply = create_set::<_, 40>(std::array::from_fn(|index| index));
+            compute_message_digest::<ListedSet<usize>>(&encode_value(&reply, Vec::new()).unwrap())
+        });
+        assert_eq!(first, second, "equal replies have several digests");
+    }
+
     #[test]
     fn keys_and_values_in_two_lists_have_one_digest() {
-        #[derive(Clone, PartialEq, Serialize, Deserialize)]
-        #[serde(from = "(Vec<u32>, Vec<u64>)", into = "(Vec<u32>, Vec<u64>)")]
-        struct Columns(HashMap<u32, u64>);
-        impl From<(Vec<u32>, Vec<u64>)> for Columns {
-            fn from((keys, values): (Vec<u32>, Vec<u64>)) -> Self {
-                Self(keys.into_iter().zip(values).collect())
-            }
-        }
-        impl From<Columns> for (Vec<u32>, Vec<u64>) {
-            fn from(columns: Columns) -> Self {
-                columns.0.into_iter().unzip()
-            }
-        }
         let states = (0..20).map(|_| Columns(HashMap::from([(1, 10), (2, 20), (3, 30)])));
         assert_eq!(count_digests(states.clone()), 1);
         let queues = [[1, 2, 3], [3, 2, 1]].map(Vec::<u32>::from).into_iter().cycle();

@@ -18,6 +18,7 @@ mod fingerprint;
 mod list_order;
 mod order;
 mod second_format;
+mod stack_limit;
 #[cfg(test)]
 mod tests;
 mod trace;
