@@ -125,7 +125,8 @@ impl LogReader {
     ) -> Option<CheckpointError> {
         let mut store_error = None;
         let disk = self.metadata.chunks.clone();
-        self.metadata.chunks = add_embedded_store(disk.clone(), data_directory, Arc::default());
+        self.metadata.chunks =
+            add_embedded_store(disk.clone(), data_directory, Arc::default(), Arc::new(drop));
         if let Some(checkpoint) = self.open_checkpoint()
             && checkpoint
                 .get_manifest()

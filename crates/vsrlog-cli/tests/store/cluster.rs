@@ -305,6 +305,27 @@ fn damaged_value_stops_its_replica_and_the_next_start_repairs_it() {
 }
 
 #[test]
+fn damage_that_a_backup_reads_stops_the_replica() {
+    let mut fixture = Fixture::start(3);
+    damage_store(&mut fixture, |bytes, offset| bytes[offset] = b'X');
+    let cluster = &mut fixture.cluster;
+    cluster.start_replica(ReplicaId(2)).unwrap();
+    // An empty range reads no page.
+    let query = (1, 0);
+    fixture.client.read_at(Some(ReplicaId(2)), fixture.last_op, &query).wait().unwrap();
+
+    let (directory, location) =
+        (cluster.get_data_directory(ReplicaId(2)), cluster.get_directory().join("backup"));
+    create_backup(cluster.get_config(), directory, location, &BackupOptions::default())
+        .unwrap_err();
+
+    let error = cluster.stop_replica(ReplicaId(2)).unwrap_err().to_string();
+    assert!(error.contains("is damaged at or after key"), "{error}");
+    cluster.start_replica(ReplicaId(2)).unwrap();
+    fixture.check_replica(2);
+}
+
+#[test]
 fn replica_with_another_state_and_the_same_replies_is_outvoted() {
     let mut cluster = TestCluster::create(3, Stored::<Map>::default).unwrap();
     cluster

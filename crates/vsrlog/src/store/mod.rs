@@ -23,7 +23,7 @@ pub use vsrlog_core::store::{
 pub(crate) use self::catch_up::CatchUp;
 pub(crate) use self::offline_chunks::{OfflineChunks, catch_store_panic};
 pub(crate) use self::page_socket::PageClient;
-use self::page_socket::PageServer;
+use self::page_socket::{DamageHandler, PageServer};
 #[cfg(feature = "redb")]
 pub use self::redb_store::RedbStore;
 use crate::permissions::{GROUP_MODE, OTHER_USERS_MODE, restrict_directory};
@@ -31,10 +31,12 @@ use crate::permissions::{GROUP_MODE, OTHER_USERS_MODE, restrict_directory};
 const DIRECTORY_NAME: &str = "store";
 
 /// Returns `chunks` with the embedded store of `data_directory`. Only a [`Stored`] state machine creates or opens that.
+/// `handle_damage` is called if a backup reads a damaged page.
 pub(crate) fn add_embedded_store(
     chunks: Arc<dyn ChunkStore>,
     data_directory: &Path,
     catch_up: Arc<CatchUp>,
+    handle_damage: DamageHandler,
 ) -> Arc<dyn ChunkStore> {
     let directory = data_directory.join(DIRECTORY_NAME);
     let page_server = OnceLock::new();
@@ -45,7 +47,8 @@ pub(crate) fn add_embedded_store(
             restrict_directory(&directory, GROUP_MODE | OTHER_USERS_MODE)?;
             let store = open_store(&directory)?;
             directory.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all())?;
-            match PageServer::start_thread(&directory, sources.clone()) {
+            match PageServer::start_thread(&directory, sources.clone(), Arc::clone(&handle_damage))
+            {
                 Ok(server) => drop(page_server.set(server)),
                 Err(error) => tracing::warn!(
                     "backups will fail, because no socket can be created in {}: {error}",

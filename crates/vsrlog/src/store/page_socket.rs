@@ -10,6 +10,7 @@ use std::num::NonZeroU32;
 use std::os::fd::AsRawFd;
 use std::os::unix::net;
 use std::path::Path;
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -18,12 +19,15 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
-use vsrlog_core::checkpoint::{ChunkId, ChunkSources};
+use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkSources};
 use zerocopy::IntoBytes;
 
 /// The store cannot reuse the space of a checkpoint that a connection keeps, so an idle one is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Gets the message of a read that has found damage, after which the store refuses every write.
+pub(crate) type DamageHandler = Arc<dyn Fn(String) + Send + Sync>;
 
 /// Calls `action` with a path of the socket that fits in a socket address, however long `directory` is.
 fn call_with_socket_path<T>(
@@ -39,7 +43,11 @@ pub(super) struct PageServer(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
 
 impl PageServer {
     /// The caller has the lock of the data directory, so an existing socket is that of an ended process.
-    pub(super) fn start_thread(directory: &Path, sources: ChunkSources) -> io::Result<Self> {
+    pub(super) fn start_thread(
+        directory: &Path,
+        sources: ChunkSources,
+        handle_damage: DamageHandler,
+    ) -> io::Result<Self> {
         let _ = call_with_socket_path(directory, fs::remove_file);
         let listener = call_with_socket_path(directory, net::UnixListener::bind)?;
         listener.set_nonblocking(true)?;
@@ -49,7 +57,7 @@ impl PageServer {
             UnixListener::from_std(listener)?
         };
         let ((stop_sender, stop_receiver), directory) = (oneshot::channel(), directory.to_owned());
-        runtime.spawn(accept_connections(listener, sources));
+        runtime.spawn(accept_connections(listener, sources, handle_damage));
         let thread = thread::Builder::new().name("pages".to_owned()).spawn(move || {
             let _ = runtime.block_on(stop_receiver);
             let _ = call_with_socket_path(&directory, fs::remove_file);
@@ -67,20 +75,35 @@ impl Drop for PageServer {
     }
 }
 
-async fn accept_connections(listener: UnixListener, sources: ChunkSources) {
+async fn accept_connections(
+    listener: UnixListener,
+    sources: ChunkSources,
+    handle_damage: DamageHandler,
+) {
     loop {
         match listener.accept().await {
-            Ok((stream, _)) => drop(tokio::spawn(serve_connection(stream, sources.copy_sources()))),
+            Ok((stream, _)) => drop(tokio::spawn(serve_connection(
+                stream,
+                sources.copy_sources(),
+                Arc::clone(&handle_damage),
+            ))),
             Err(_) => sleep(ACCEPT_RETRY_INTERVAL).await,
         }
     }
 }
 
-async fn serve_connection(mut stream: UnixStream, sources: ChunkSources) -> io::Result<()> {
+async fn serve_connection(
+    mut stream: UnixStream,
+    sources: ChunkSources,
+    handle_damage: DamageHandler,
+) -> io::Result<()> {
     loop {
         let mut id = ChunkId::default();
         timeout(IDLE_TIMEOUT, stream.read_exact(id.as_mut_bytes())).await??;
         let content = sources.read_chunk(id);
+        if let Err(CheckpointError::Fatal(message)) = &content {
+            handle_damage(message.clone());
+        }
         let answer = content.map_or(vec![0], |content| [&[1], &content[..]].concat());
         timeout(IDLE_TIMEOUT, stream.write_all(&answer)).await??;
     }
