@@ -22,8 +22,8 @@ the ledger and the plain log have no validator.
 ## A replica that is down
 
 Any running replica with the same id answers for it. The last old replica has none, and every rolling upgrade stops that one. Refusing requests until it
-returns would make one failure an outage, so the primary skips a binary after 1 s of silence. It does so only if the remaining replicas can commit and
-change the view, so a partition that hides an old majority admits nothing. The skipped replica may stop when it returns, with its data intact.
+returns would make one failure an outage, so the primary skips a binary after 1 s of silence. It does so only if the remaining replicas can commit,
+so a partition that hides an old majority admits nothing. At first they also had to be able to change the view, which [stopped half of six voters](bugs/core2-1-half-upgraded-primary-stops-committing.md). The skipped replica may stop when it returns, with its data intact.
 Only a description of its types could prevent that, which is what `get_request_version` gives.
 
 A replica that sends heartbeats but no result, because its state machine hangs, is skipped in the same way until it answers again.

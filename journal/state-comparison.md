@@ -26,7 +26,7 @@ A tester (a model) then showed an untyped queue with three orders on three ready
 | Default to `Exact` | A queue and a list that `capture` copies from a `HashSet` are the same `Vec<u64>`, so correct programs would be disputed. The digest is stored in the checkpoint, so a rolling upgrade also needs a new format of the replicated state. |
 | Rotate, decode and compare, as for a typed state | The type that `write_value` gets is the list, whose order always counts. |
 | Restore and capture again, and see whether the order survives | A replica has one instance of the state machine, which may capture only at the agreed ops. A fixed hasher would pass for a queue. |
-| Make the comparison an argument of `write_value` | It is sound, and is the next thing to try. It stops every untyped program from compiling, and a program that then selects `Exact` needs a new version. |
+| Make the comparison an argument of `write_value` | It is sound, but it stops every untyped program from compiling, and a program that then selects `Exact` needs a new version. |
 
 ## Lists in a typed state
 

@@ -5,8 +5,7 @@
 //! per id. Equal ids cost nothing.
 //!
 //! A binary whose replicas are all silent is skipped, so that a rolling upgrade can stop the last of them.
-//! Those replicas may stop at a request when they return, so the others must be able to change the view, and the
-//! running ones among them to commit.
+//! Those replicas may stop at a request when they return, so the running others must be able to commit without them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -138,11 +137,9 @@ impl PeerValidation {
                 unanswered.iter().for_each(|replica| self.unresponsive.insert(replica));
             }
             let answered = peers.iter().filter(|peer| query.has_result_for(peer));
-            let total_weight = membership.compute_weight(answered.clone().map(|peer| peer.replica));
             let running_weight =
                 membership.compute_weight(answered.filter(is_running).map(|peer| peer.replica));
-            let can_skip_binaries = total_weight >= membership.get_view_change_quorum()
-                && running_weight >= membership.get_replication_quorum();
+            let can_skip_binaries = running_weight >= membership.get_replication_quorum();
             if unanswered.iter().any(|replica| !self.unresponsive.contains(replica))
                 || !can_skip_binaries && peers.iter().any(|peer| !query.has_result_for(peer))
             {
@@ -188,7 +185,7 @@ mod tests {
     }
 
     impl Fixture {
-        fn new(foreign_ids: [Option<u64>; 3]) -> Self {
+        fn new<const N: usize>(foreign_ids: [Option<u64>; N]) -> Self {
             let now = Instant(0);
             let create_peer = |(index, foreign_id)| PeerValidator {
                 replica: ReplicaId(index),
@@ -204,7 +201,8 @@ mod tests {
         }
 
         fn poll_query(&mut self) -> Option<(Body, ReplicaSet)> {
-            let membership = Membership::new(Epoch(0), vec![0, 1, 2]).unwrap();
+            let zones = Vec::from_iter((0..3).cycle().take(self.peers.len()));
+            let membership = Membership::new(Epoch(0), zones).unwrap();
             self.peers[0].heard_at = self.now;
             self.validation.poll_query(self.requests.iter(), &self.peers, &membership, self.now)
         }
@@ -256,6 +254,17 @@ mod tests {
             fixture.peers[1].heard_at = fixture.now;
             assert_eq!(fixture.poll_verdicts(), [expected; 2]);
         }
+    }
+
+    #[test]
+    fn half_of_six_voters_commits_without_the_silent_binary_of_the_others() {
+        let mut fixture = Fixture::new([None, None, None, Some(7), Some(7), Some(7)]);
+        assert_eq!(fixture.poll_verdicts(), [None; 2]);
+        fixture.now = fixture.now + PEER_TIMEOUT * 10;
+        fixture.peers[1].heard_at = fixture.now;
+        assert_eq!(fixture.poll_verdicts(), [None; 2], "two of six voters are a quorum");
+        fixture.peers[2].heard_at = fixture.now;
+        assert_eq!(fixture.poll_verdicts(), [Some(true); 2]);
     }
 
     #[test]
