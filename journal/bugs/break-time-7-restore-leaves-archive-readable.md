@@ -3,5 +3,6 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** The user `nobody` read records from the new cluster's directory archive while `restore` ran, and after it was killed.
 - **Cause:** `backup/restore.rs` writes all segments before `write_marker`, which restricts the directory.
-- **Fix:** None yet. The tester's suggestion: Call `create_private_prefix` before `write_directories`.
-- **Test:** The reproduction `break-time-7`, `holds/restore_leaves_archive_readable.py`.
+- **Fix:** The first segment that a restore or a backup writes creates and restricts its directory. Doing so at the start of the restore would leave that
+  directory behind after a failure.
+- **Tests:** `other_users_cannot_enter_an_archive_that_has_no_marker_yet`, and the reproduction `break-time-7`.

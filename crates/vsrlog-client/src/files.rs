@@ -1,7 +1,7 @@
 //! Durable replacement of ordinary files.
 
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::Path;
 
 use atomic_write_file::AtomicWriteFile;
@@ -11,7 +11,14 @@ use atomic_write_file::AtomicWriteFile;
 pub fn replace_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
     // `AtomicWriteFile` would replace a symbolic link with a file that has the link's mode, 0777.
     let path = if path.is_symlink() { path.canonicalize()? } else { path.into() };
-    let mut file = AtomicWriteFile::options().mode(mode).open(path)?;
+    let mut file = AtomicWriteFile::options().mode(mode).open(&path)?;
+    // It keeps the group only together with the owner, which only root can set.
+    if let Ok(group) = path.metadata().map(|metadata| metadata.gid())
+        && group != file.metadata()?.gid()
+        && let Err(error) = fchown(file.as_file(), None, Some(group))
+    {
+        tracing::warn!("{} loses its group {group}: {error}", path.display());
+    }
     file.write_all(content)?;
     file.commit()
 }

@@ -57,7 +57,7 @@ pub use formation::{
 pub use mailbox::PendingSends;
 pub use peer_loop::PeerLoop;
 pub use polling::PollingWindow;
-pub use process_limits::{read_memory_limit, read_resident_bytes};
+pub use process_limits::{read_memory_limit, read_resident_bytes, read_thread_limit};
 pub use profile::NetworkOptions;
 pub use replica::{ReplicaEvent, ReplicaTransport, ReplicaTransportConfig};
 pub use revocation::ReplicaKeys;

@@ -12,6 +12,13 @@ pub fn read_memory_limit() -> Option<u64> {
     Controller::find_own("memory").read_memory_limit().into_iter().chain(machine_bytes).min()
 }
 
+/// Returns the lowest limit on threads of this process's control groups and of its user, if there is one.
+pub fn read_thread_limit() -> Option<u64> {
+    let groups = Controller::find_own("pids").0;
+    let user_limit = rustix::process::getrlimit(rustix::process::Resource::Nproc).current;
+    groups.iter().filter_map(|path| read_number(path, "pids.max")).chain(user_limit).min()
+}
+
 /// Returns the resident memory of this process in bytes, or `None` without `/proc`.
 pub fn read_resident_bytes() -> Option<u64> {
     Some(Process::myself().and_then(|process| process.statm()).ok()?.resident * procfs::page_size())

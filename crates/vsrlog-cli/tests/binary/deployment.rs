@@ -42,6 +42,20 @@ fn count_requests_until_forbidden(statuses: Vec<u16>) -> usize {
 
 #[test]
 #[cfg_attr(not(feature = "cloud"), ignore = "needs the feature `cloud`")]
+fn only_an_https_endpoint_needs_root_certificates() {
+    let directory = tempfile::tempdir().unwrap();
+    let address = vsrlog::testing::find_free_address().unwrap();
+    for (scheme, expected) in [("http", "cannot read"), ("https", "No CA certificates")] {
+        let url = format!("s3://bucket/backups?endpoint={scheme}://{address}");
+        let mut command = build_url_command("backup verify", &url);
+        command.env_clear().env("SSL_CERT_DIR", directory.path());
+        command.env("AWS_ACCESS_KEY_ID", "test-id").env("AWS_SECRET_ACCESS_KEY", "test-key");
+        expect_error(&mut command, expected);
+    }
+}
+
+#[test]
+#[cfg_attr(not(feature = "cloud"), ignore = "needs the feature `cloud`")]
 fn command_repeats_a_throttled_request_but_not_a_forbidden_one() {
     assert_eq!(count_requests_until_forbidden(vec![]), 1);
     assert_eq!(count_requests_until_forbidden(vec![503; 5]), 6);

@@ -6,11 +6,11 @@ use super::state::ExecutorState;
 use crate::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointWriter, ChunkStore, Manifest,
 };
-use crate::entry::{EntryHeader, EntryRange, LogHead};
+use crate::entry::{EntryHeader, EntryKind, EntryRange, LogHead};
 use crate::op_gaps::{MIN_GAP_OPS, OpGaps};
-use crate::quorum::Membership;
+use crate::quorum::{INITIAL_VERSION, Membership};
 use crate::storage::StoredReplyMark;
-use crate::types::{OpNumber, SessionId};
+use crate::types::{Epoch, OpNumber, SessionId};
 
 /// The renumbering of one restore.
 pub struct Rebase {
@@ -20,6 +20,9 @@ pub struct Rebase {
     common_op: OpNumber,
     shift: u64,
     head: LogHead,
+    /// The last epoch and the active version of the state machine at `head`.
+    epoch: Option<Epoch>,
+    version: u32,
 }
 
 impl Rebase {
@@ -36,7 +39,17 @@ impl Rebase {
         let shift = state.op_gaps.add_gap(common_op, random);
         state.applied.op = state.applied.op + shift;
         state.view_start_op = state.view_start_op + shift;
-        Ok(Self { previous: checkpoint, head: state.applied, state, common_op, shift })
+        let (epoch, version) =
+            (state.membership.as_ref().map(Membership::get_epoch), state.version);
+        Ok(Self {
+            previous: checkpoint,
+            head: state.applied,
+            state,
+            common_op,
+            shift,
+            epoch,
+            version,
+        })
     }
 
     /// Starts the log at the entry `first`, which is at most the one after the checkpoint. Returns the
@@ -91,6 +104,11 @@ impl Rebase {
         self.state.op_gaps.enable_op_resolution();
     }
 
+    /// Returns the version of the state machine that is active after the converted entries.
+    pub fn get_active_version(&self) -> u32 {
+        self.version.max(INITIAL_VERSION)
+    }
+
     /// Renumbers the next `entries` of the log.
     pub fn convert_entries(&mut self, entries: &EntryRange) -> EntryRange {
         // The id of a session is the original op of its registration.
@@ -98,6 +116,17 @@ impl Rebase {
             |id: SessionId| if id.0 > self.common_op.0 { SessionId(id.0 + self.shift) } else { id };
         let entries = entries.renumber_after(self.head, convert_session);
         self.head = entries.get_head();
+        for entry in
+            entries.iter().filter(|entry| entry.get_header().kind == EntryKind::Reconfigure)
+        {
+            // Only the first entry that proposes an epoch has an effect.
+            if let Some(membership) = Membership::decode(entry.get_body())
+                && self.epoch < Some(membership.get_epoch())
+            {
+                self.epoch = Some(membership.get_epoch());
+                self.version = self.version.max(membership.get_version());
+            }
+        }
         self.state.op_gaps.record_carried_op(self.head.op);
         if let Some(applied) = entries.slice_ops(self.state.applied.op, self.state.applied.op) {
             self.state.applied = applied.get_head();

@@ -23,7 +23,7 @@ pub(super) struct ExecutorState {
     pub(super) view_start_op: OpNumber,
     /// That of the last `Reconfigure` entry.
     pub(super) membership: Option<Membership>,
-    /// The highest activated version, or zero. A cluster that was restored from a backup has a lower
+    /// The highest activated version, or zero. A cluster that release 0.2.0 restored has a lower
     /// one in its first memberships.
     pub(super) version: u32,
     pub(super) sessions: SessionTable,

@@ -16,7 +16,7 @@ use vsrlog_core::entry::{EntryKind, EntryRange, LogHead};
 use vsrlog_core::executor::Rebase;
 use vsrlog_core::history_store::{SegmentId, TieredStore};
 use vsrlog_core::op_gaps::OpGap;
-use vsrlog_core::quorum::{MemberRole, Membership};
+use vsrlog_core::quorum::{MemberRole, Membership, MembershipRecord};
 use vsrlog_core::storage::{DurableState, StoredReplyMark, WriteCommand, WriteOperation};
 use vsrlog_core::types::{Epoch, OpNumber, ReplicaId, StateMachineName};
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageError, format_directory};
@@ -310,7 +310,10 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
             config.network = previous.network.clone();
             let archive = configure_archive(config, previous, self.inherits_archive)?;
             let result = self.write_directories(config, roles, archive.as_ref()).and_then(|head| {
-                archive.iter().try_for_each(|archive| archive.write_marker())?;
+                let previous_prefix = previous.cluster_id.to_string();
+                archive
+                    .iter()
+                    .try_for_each(|archive| archive.write_marker_like(&previous_prefix))?;
                 if let Some(retirement) = retirement {
                     markers = retirement.write_markers(previous.cluster_id, config.cluster_id)?;
                 }
@@ -385,7 +388,9 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
         targets.perform_write(&WriteOperation::SaveCheckpoint(rebased))?;
         // The log and the checkpoint hold memberships of the old cluster, up to this epoch. A replica
         // adopts only those above its own.
-        let membership = create_membership(config, roles, Epoch(head.epoch.0 + 1))?;
+        let record = create_membership(config, roles, Epoch(head.epoch.0 + 1))?.into();
+        let record = MembershipRecord { version: rebase.get_active_version(), ..record };
+        let membership = record.try_into().expect("the members were valid");
         let reply_mark = rebase.convert_reply_mark(self.reply_marks, &rebased).unwrap_or_default();
         let executable = self.executables.create_restored_record(
             self.state_machine,

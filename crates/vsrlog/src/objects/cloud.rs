@@ -29,7 +29,13 @@ pub(super) fn create_client(url: &Url) -> Result<Arc<dyn ObjectStore>, String> {
                 };
             }
             let builder = builder.with_config(AmazonS3ConfigKey::Client(key), timeout);
-            builder.build().map(|client| Arc::new(client) as _)
+            let mut result = builder.clone().build();
+            // The client loads the root certificates even for HTTP, where only a provider of credentials may need them.
+            if result.is_err() && url.query_pairs().any(|(_, value)| value.starts_with("http://")) {
+                let key = AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates);
+                result = builder.with_config(key, "true").build();
+            }
+            result.map(|client| Arc::new(client) as _)
         }
         "gs" => (GoogleCloudStorageBuilder::from_env().with_url(url.as_str()).with_retry(retry))
             .with_config(GoogleConfigKey::Client(key), timeout)
@@ -40,7 +46,7 @@ pub(super) fn create_client(url: &Url) -> Result<Arc<dyn ObjectStore>, String> {
             .build()
             .map(|client| Arc::new(client) as _),
     };
-    client.map_err(|error| error.to_string())
+    client.map_err(|error| super::describe_error(&error))
 }
 
 /// Returns whether the store asked for a lower request rate. S3 and Azure answer 503, and Google 429.

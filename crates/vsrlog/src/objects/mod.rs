@@ -30,7 +30,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use rustix::io::Errno;
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::Semaphore;
-use vsrlog_transport::ThreadClass;
+use vsrlog_transport::{ThreadClass, read_thread_limit};
 
 pub(crate) use self::lock::WriterLock;
 use self::redaction::redact_secrets;
@@ -49,6 +49,8 @@ const MIN_THROTTLE_BACKOFF: Duration = Duration::from_millis(200);
 const MAX_THROTTLE_BACKOFF: Duration = Duration::from_secs(5);
 /// Bounds the threads and the buffers that a hung file system can hold. Further calls wait.
 const MAX_CALL_COUNT: usize = 64;
+/// Calls that hang may occupy one in this many of the threads that the process is allowed.
+const THREAD_LIMIT_DIVISOR: u64 = 16;
 /// The number of objects that one request of S3 deletes.
 const DELETE_BATCH_COUNT: usize = 1_000;
 
@@ -124,6 +126,7 @@ impl ObjectStorage {
         };
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
+            .max_blocking_threads(compute_blocking_thread_count(read_thread_limit()))
             .thread_name("vsr-objects")
             .on_thread_start(|| ThreadClass::Background.assign_current_thread())
             .enable_all()
@@ -394,6 +397,11 @@ impl Drop for ObjectStorage {
     fn drop(&mut self) {
         self.cancel_calls();
     }
+}
+
+fn compute_blocking_thread_count(thread_limit: Option<u64>) -> usize {
+    (thread_limit.unwrap_or(u64::MAX) / THREAD_LIMIT_DIVISOR).clamp(1, MAX_CALL_COUNT as u64)
+        as usize
 }
 
 fn convert_io_error(error: std::io::Error) -> object_store::Error {

@@ -73,9 +73,15 @@ impl SegmentObjects {
     }
 
     pub(crate) fn write_marker(&self) -> Result<(), ObjectError> {
+        self.write_marker_like(".")
+    }
+
+    /// Writes the marker, and gives the objects the owner of those below `template_prefix`.
+    pub(crate) fn write_marker_like(&self, template_prefix: &str) -> Result<(), ObjectError> {
         self.storage.sync_root_ancestors()?;
         self.storage.write_object(&self.get_marker_name(), Bytes::new())?;
-        self.storage.restrict_prefix(&self.prefix)
+        self.storage.restrict_prefix(&self.prefix)?;
+        self.storage.assign_owner(&self.prefix, template_prefix)
     }
 
     pub(crate) fn get_marker_name(&self) -> String {
@@ -96,6 +102,10 @@ impl SegmentObjects {
 
     /// Writes the object, and reads it back.
     pub(crate) fn write_verified(&self, id: SegmentId, content: &[u8]) -> Result<(), ObjectError> {
+        if self.is_restricted.get().is_none() {
+            self.storage.create_private_prefix(&self.prefix)?;
+            self.is_restricted.get_or_init(|| ());
+        }
         let name = self.get_name(id);
         self.storage.write_object(&name, id.encode_object(content).into())?;
         let error = || self.storage.create_error("write", &name, "it reads back differently");

@@ -25,6 +25,31 @@ fn other_users_cannot_enter_a_new_or_existing_archive() {
 }
 
 #[test]
+fn other_users_cannot_enter_an_archive_that_has_no_marker_yet() {
+    use std::os::unix::fs::PermissionsExt;
+    let directory = tempfile::tempdir().unwrap();
+    let archive = SegmentObjects::new(&Arc::new(open_directory(directory.path())), "cluster");
+    let (content, mut id) = (b"records", SegmentId { size: 7, ..SegmentId::default() });
+    id.hash[..8].copy_from_slice(&vsrlog_core::checkpoint::ChunkId::compute(content).hash[..8]);
+    archive.write_verified(id, content).unwrap();
+    let mode = directory.path().join("cluster").metadata().unwrap().permissions().mode();
+    assert_eq!(mode & 0o007, 0);
+}
+
+#[test]
+fn archive_that_other_users_may_write_stays_shared() {
+    use std::os::unix::fs::PermissionsExt;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("cluster");
+    std::fs::create_dir(&path).unwrap();
+    std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o777)).unwrap();
+    let archive = SegmentObjects::new(&Arc::new(open_directory(directory.path())), "cluster");
+    archive.write_marker().unwrap();
+    archive.check_marker().unwrap();
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o777);
+}
+
+#[test]
 fn objects_are_written_read_listed_and_deleted() {
     let directory = tempfile::tempdir().unwrap();
     let storage = open_directory(directory.path().join("a b%20#1/../c?"));
