@@ -54,6 +54,25 @@ spec:
             - topologyKey: topology.kubernetes.io/zone
               labelSelector:
                 matchLabels: {app: vsrlog}
+      # No container mounts another replica's key. The links give the files the paths in cluster.toml.
+      initContainers:
+        - name: link-certificates
+          image: vsrlog
+          imagePullPolicy: IfNotPresent
+          command: [sh, -ec]
+          args:
+            - ln -sf /etc/vsrlog/shared/* /certificates/; ln -sf /etc/vsrlog/replica.key /certificates/replica-$REPLICA_ID.key
+          env:
+            - name: REPLICA_ID
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: certificates, mountPath: /certificates}
+            - {name: shared-certificates, mountPath: /etc/vsrlog/shared}
       containers:
         - name: replica
           image: vsrlog
@@ -90,12 +109,18 @@ spec:
             - {name: data, mountPath: /var/lib/vsrlog}
             - {name: config, mountPath: /var/lib/vsrlog/cluster.toml, subPath: cluster.toml}
             - {name: certificates, mountPath: /var/lib/vsrlog/certificates}
+            - {name: shared-certificates, mountPath: /etc/vsrlog/shared}
+            - {name: replica-keys, mountPath: /etc/vsrlog/replica.key, subPathExpr: "replica-$(REPLICA_ID).key"}
             - {name: restart-record, mountPath: /dev/shm}
       volumes:
         - name: config
           configMap: {name: vsrlog}
         - name: certificates
+          emptyDir: {medium: Memory}
+        - name: shared-certificates
           secret: {secretName: vsrlog, defaultMode: 0440}
+        - name: replica-keys
+          secret: {secretName: vsrlog-replica-keys, defaultMode: 0440}
         - name: restart-record
           emptyDir: {medium: Memory}
   volumeClaimTemplates:

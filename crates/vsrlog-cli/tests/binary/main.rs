@@ -25,6 +25,7 @@ mod full_disk;
 #[expect(dead_code, reason = "the tests use only its state machine")]
 #[path = "../../examples/job_queue.rs"]
 mod job_queue;
+mod kubernetes;
 mod log_fixture;
 mod lost_quorum;
 mod member;
