@@ -4,7 +4,8 @@ groups:
   - name: vsrlog
     rules:
       - alert: VsrlogNotServing
-        expr: max by (job) (vsrlog_serving or 0 * up{job=~"vsrlog.*"}) == 0
+        # A deleted pod leaves service discovery, so a job counts for a day after its last target.
+        expr: max by (job) (vsrlog_serving or 0 * max_over_time(up{job=~"vsrlog.*"}[1d])) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -14,6 +15,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The results of {{ $labels.instance }} differ from another replica's."
+      - alert: VsrlogDiverged
+        # An outvoted replica exits, so only its peers can report it.
+        expr: max by (job) (vsrlog_outvoted_peers) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A replica of {{ $labels.job }} has other results than the majority. Its log gives the ops."
       - alert: VsrlogHistoryLost
         expr: vsrlog_history_lost_segments > 0
         for: 1m
@@ -38,6 +45,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: VsrlogReplicaMissing
+        expr: count by (job) (up{job=~"vsrlog.*"}) < max by (job) (vsrlog_members)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} has more members than scrape targets, as when a pod is not scheduled."
       - alert: VsrlogReplicaNotReady
         expr: vsrlog_ready == 0
         for: 1m

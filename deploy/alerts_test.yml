@@ -114,3 +114,20 @@ tests:
       - {series: 'vsrlog_rejected_messages_total{job="vsrlog",instance="a"}', values: 0x90}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="VsrlogRefusedTraffic",alertstate="firing"})', eval_time: 70m, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="vsrlog",instance="a"}', values: 1x10 stale}
+      - {series: 'vsrlog_serving{job="vsrlog",instance="a"}', values: 1x10 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="VsrlogNotServing",alertstate="firing"})', eval_time: 70m, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="vsrlog",instance="a"}', values: 1x90}
+      - {series: 'vsrlog_members{job="vsrlog",instance="a"}', values: 2x90}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="VsrlogReplicaMissing",alertstate="firing"})', eval_time: 70m, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'vsrlog_outvoted_peers{job="vsrlog",instance="a"}', values: 1x90}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="VsrlogDiverged",alertstate="firing"})', eval_time: 70m, exp_samples: [{value: 1}]}

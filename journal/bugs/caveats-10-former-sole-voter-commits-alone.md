@@ -17,8 +17,15 @@ A replica decides from its directory, its configuration, the machine's restart r
 | A peer reaches it within 2 s | A message | Fixed earlier |
 | Its configuration names another replica | The file | Fixed earlier |
 | The directory is restored, and the machine has not rebooted since the cluster grew | The restart record | Fixed here, whether the peers are paused, down, cut off or misled by DNS, and also if the id was reused |
+| The same, but release 0.2.0 wrote the record | Its epoch is later than the directory's, and it names no voters | Fixed: any other replica then counts as a possible voter. The test is `later_epoch_without_recorded_voters_may_have_added_one` |
 | The disk or the machine is restored from an image, and no peer reaches it | Nothing. Every byte and inode equals that after a power loss at the time of the image | No fix exists while a single replica restarts unattended. The test `directory_and_configuration_from_before_the_cluster_grew_start_no_view` expects the failure |
 | The files are restored after a reboot or on another machine, and no peer reaches it | The inodes are new, unlike after a power loss. They are equally new when the current directory is moved to another disk | Open |
+
+The argument for an image takes two runs. In the first, a sole voter loses power at time T and reboots, and it must serve unattended. In the second, its disk is
+copied at T, the cluster grows, and the copy boots while no packet of a member arrives. The disk, the configuration, the empty `/dev/shm` and the network are equal in both, and so
+is the clock if the first outage lasts as long. The replica therefore does the same in both, and a longer wait only needs a longer partition. The same holds for files that are
+copied over the existing ones, and for a directory that had never been started. For the last row, take as the first run a current directory that was moved to another disk at T.
+That start is attended, so it could be refused.
 
 Refusing every directory with new inodes would close the last row. It was not built: each move of a single replica would need `--trust-disk`, which teaches the operator to pass it after a restore too,
 and a file system whose inode numbers change at a mount would need an operator after each reboot.

@@ -25,13 +25,14 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum RequestAction {
     SendRequest { addresses: Arc<[SocketAddr]>, own_address: SocketAddr },
-    StartDialing(SocketAddr),
+    StartDialing(Arc<[SocketAddr]>),
     StopDialing,
 }
 
 #[derive(Default)]
 struct Peer {
-    /// The addresses that the transport's user has set. A request never overrides them.
+    /// The addresses that the transport's user has set. A request adds its address to them only if it has
+    /// a new key, as when the id was reused without this replica's knowledge.
     addresses: Option<Arc<[SocketAddr]>>,
     is_connected: bool,
     /// For a lower id: when the next request is due.
@@ -53,7 +54,14 @@ impl DialRequests {
         addresses: Option<Arc<[SocketAddr]>>,
     ) {
         if let Some(peer) = self.0.get_mut(replica.to_index()) {
-            (peer.addresses, peer.last_request, peer.requested_address) = (addresses, None, None);
+            peer.addresses = addresses;
+        }
+        self.forget_request(replica);
+    }
+
+    pub(crate) fn forget_request(&mut self, replica: ReplicaId) {
+        if let Some(peer) = self.0.get_mut(replica.to_index()) {
+            (peer.last_request, peer.requested_address) = (None, None);
         }
     }
 
@@ -63,9 +71,15 @@ impl DialRequests {
         }
     }
 
-    pub(crate) fn record_request(&mut self, now: Instant, sender: ReplicaId, address: SocketAddr) {
+    pub(crate) fn record_request(
+        &mut self,
+        now: Instant,
+        sender: ReplicaId,
+        address: SocketAddr,
+        has_new_key: bool,
+    ) {
         if let Some(peer) =
-            self.0.get_mut(sender.to_index()).filter(|peer| peer.addresses.is_none())
+            self.0.get_mut(sender.to_index()).filter(|peer| peer.addresses.is_none() || has_new_key)
         {
             peer.last_request = Some((address, now));
         }
@@ -109,8 +123,16 @@ impl Peer {
     fn poll_dialing(&mut self, now: Instant) -> Option<RequestAction> {
         self.last_request.take_if(|(_, time)| !self.is_connected && now >= *time + REQUEST_TIMEOUT);
         let address = self.last_request.map(|(address, _)| address);
-        (std::mem::replace(&mut self.requested_address, address) != address)
-            .then(|| address.map_or(RequestAction::StopDialing, RequestAction::StartDialing))
+        if std::mem::replace(&mut self.requested_address, address) == address {
+            return None;
+        }
+        let known_addresses = self.addresses.as_deref().unwrap_or_default();
+        let new_address = address.filter(|address| !known_addresses.contains(address));
+        let addresses = Arc::from_iter(known_addresses.iter().copied().chain(new_address));
+        Some(match addresses.is_empty() {
+            true => RequestAction::StopDialing,
+            false => RequestAction::StartDialing(addresses),
+        })
     }
 }
 
@@ -148,9 +170,9 @@ mod tests {
         let [own_id, known, unknown] = [0, 1, 2].map(ReplicaId);
         let address = SocketAddr::from(([127, 0, 0, 1], 2));
         requests.set_addresses(known, Some([([127, 0, 0, 1], 1).into()].into()));
-        requests.record_request(now, known, address);
-        requests.record_request(now, unknown, address);
-        let expected = [(unknown, RequestAction::StartDialing(address))];
+        requests.record_request(now, known, address, false);
+        requests.record_request(now, unknown, address, false);
+        let expected = [(unknown, RequestAction::StartDialing([address].into()))];
         assert_eq!(requests.poll_actions(now, own_id, |_| true), expected);
 
         requests.set_connected(unknown, true);

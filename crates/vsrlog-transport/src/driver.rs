@@ -612,13 +612,13 @@ impl Driver {
                     (Identity::Replica(id), Some(mut event))
                         if self.context.profile == Profile::Bulk =>
                     {
-                        // The sender's machine may map its own name to a loopback address.
-                        if let LinkEvent::DialRequested(address) = &mut event
-                            && let source_ip = connection.get_peer_address().ip()
-                            && address.ip().is_loopback()
-                            && !source_ip.is_loopback()
-                        {
-                            address.set_ip(source_ip);
+                        if let LinkEvent::DialRequested { address, has_new_key } = &mut event {
+                            *has_new_key = connection.has_new_key(*id);
+                            // The sender's machine may map its own name to a loopback address.
+                            let source_ip = connection.get_peer_address().ip();
+                            if address.ip().is_loopback() && !source_ip.is_loopback() {
+                                address.set_ip(source_ip);
+                            }
                         }
                         (owner.sink)(id.0.into(), event);
                         Err(ConnectionError::Closed)

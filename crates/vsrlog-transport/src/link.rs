@@ -30,7 +30,11 @@ pub(crate) enum LinkEvent<'a> {
     /// A replica at this address dialed, and is not the right process. The event belongs to no link.
     Refused(SocketAddr, ConnectionError),
     /// The replica asks to be dialed at this address. See [`dial_requests`](crate::dial_requests).
-    DialRequested(SocketAddr),
+    DialRequested {
+        address: SocketAddr,
+        /// See [`ReplicaKeys::is_new_key`].
+        has_new_key: bool,
+    },
     /// See [`crate::ReplicaEvent::RemovalNotification`].
     RemovalNotification(Epoch),
     Messages(ClientIdentity, MessageBatch),
@@ -57,7 +61,10 @@ impl ReplicaProcess {
     /// Returns the event of a connection that ends after this hello.
     pub(crate) fn find_hello_event(self) -> Option<LinkEvent<'static>> {
         match u32::from_le_bytes(self.removal_epoch) {
-            0 => self.requested_address.decode_address().map(LinkEvent::DialRequested),
+            0 => self
+                .requested_address
+                .decode_address()
+                .map(|address| LinkEvent::DialRequested { address, has_new_key: false }),
             epoch => Some(LinkEvent::RemovalNotification(Epoch(epoch))),
         }
     }

@@ -334,10 +334,10 @@ impl ReplicaTransport {
                 RequestAction::SendRequest { addresses, own_address } => {
                     self.send_dial_request(replica, addresses, own_address)
                 }
-                RequestAction::StartDialing(address) => {
-                    if let Err(error) = self.start_dialing(replica, &[address].into()) {
+                RequestAction::StartDialing(addresses) => {
+                    if let Err(error) = self.start_dialing(replica, &addresses) {
                         // The next request repeats the attempt.
-                        requests.set_addresses(replica, None);
+                        requests.forget_request(replica);
                         result = Err(error);
                     }
                 }
@@ -649,9 +649,8 @@ fn create_owner(
         match event {
             LinkEvent::Messages(_, batch) => sink(ReplicaEvent::ReplicaMessages(replica, batch)),
             LinkEvent::Silent | LinkEvent::DataArriving | LinkEvent::RequestInTransit => {}
-            LinkEvent::DialRequested(address) => {
-                lock_requests(&dial_requests).record_request(Instant::now(), replica, address)
-            }
+            LinkEvent::DialRequested { address, has_new_key } => lock_requests(&dial_requests)
+                .record_request(Instant::now(), replica, address, has_new_key),
             LinkEvent::RemovalNotification(epoch) => sink(ReplicaEvent::RemovalNotification(epoch)),
             LinkEvent::Refused(address, error) => {
                 sink(ReplicaEvent::ReplicaRefused(address, error))
@@ -699,7 +698,7 @@ fn convert_client_event(connection: ConnectionId, event: LinkEvent<'_>) -> Repli
         LinkEvent::Silent | LinkEvent::DataArriving | LinkEvent::RequestInTransit => {
             unreachable!("only the profile `ClientDialer` reports it")
         }
-        LinkEvent::DialRequested(_) | LinkEvent::RemovalNotification(_) => {
+        LinkEvent::DialRequested { .. } | LinkEvent::RemovalNotification(_) => {
             unreachable!("only the profile `Bulk` reports it")
         }
         LinkEvent::Disconnected(_) => ReplicaEvent::ClientDisconnected(connection),

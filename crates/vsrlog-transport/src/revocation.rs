@@ -151,6 +151,13 @@ impl ReplicaKeys {
         }
     }
 
+    /// Returns whether `replica` is known to have had other keys, and not `key`. Its id may then have been reused.
+    pub(crate) fn is_new_key(&self, replica: ReplicaId, key: KeyFingerprint) -> bool {
+        let records = &self.lock_table().records;
+        !records.contains_key(&(replica, key))
+            && records.keys().any(|&(id, key)| id == replica && key != UNKNOWN_KEY)
+    }
+
     fn revoke_removed_keys(&self, table: &mut KeyTable) {
         let Some(membership) = &table.membership else { return };
         for (&(replica, _), record) in &mut table.records {

@@ -358,13 +358,28 @@ fn waiting_replica_starts_when_its_volume_appears() {
 
 #[test]
 fn restored_directories_are_deployed_one_after_another() {
+    deploy_restored_directories(|_| {});
+}
+
+#[test]
+fn restored_directories_that_have_run_once_are_deployed_one_after_another() {
+    deploy_restored_directories(|cluster| {
+        drop(cluster.start_replicas());
+        // The other machines have no restart records.
+        let directory = cluster.get_directory().join("missing");
+        cluster.edit_config(|config| config.storage.runtime_directory = directory);
+    });
+}
+
+fn deploy_restored_directories(prepare_cluster: fn(&mut TestCluster)) {
     let original = TestCluster::create(1);
     let _processes = original.start_replicas();
     original.append_record("a");
     let backup = original.get_directory().join("backup");
     expect_success(&mut original.build_backup_command(0, &backup));
-    let cluster =
+    let mut cluster =
         TestCluster::create_with(3, crate::fixture::create_command().arg("restore").arg(backup));
+    prepare_cluster(&mut cluster);
     let paths = Vec::from_iter(
         cluster.config.replicas.iter().map(|replica| replica.data_directory.clone()),
     );

@@ -178,6 +178,8 @@ pub struct HistoryEvent {
     pub(crate) report: Option<(HistorySummary, HistoryStatus)>,
     /// Whether the step has made a successful request to the archive.
     pub(crate) has_reached_archive: bool,
+    /// Whether the archive has failed the last attempt of any task of this worker.
+    pub(crate) has_failing_task: bool,
 }
 
 /// The inputs of a task.
@@ -198,6 +200,8 @@ pub struct HistoryWorker {
     last_task_index: usize,
     last_missing: Vec<ChunkId>,
     pub(super) failed_task_indexes: BTreeSet<usize>,
+    /// The tasks whose last attempt ended with an error of the archive.
+    archive_failure_indexes: BTreeSet<usize>,
     step_count: u32,
     /// Whether missing block ranges are read from the archive, because peers have lacked the last ones.
     pub(super) prefers_archive: bool,
@@ -225,6 +229,7 @@ impl HistoryWorker {
             last_task_index: 0,
             last_missing: Vec::new(),
             failed_task_indexes: BTreeSet::new(),
+            archive_failure_indexes: BTreeSet::new(),
             step_count: 0,
             prefers_archive: false,
             attempted_number: None,
@@ -285,6 +290,7 @@ impl HistoryWorker {
             report: (is_local && self.has_adopted(&command.root))
                 .then(|| self.describe_inventory(&command.root)),
             has_reached_archive: step.has_reached_archive,
+            has_failing_task: !self.archive_failure_indexes.is_empty(),
         }
     }
 
@@ -300,6 +306,10 @@ impl HistoryWorker {
             }
             (self.last_task_index, self.attempted_number) = (index, None);
             let outcome = task(self, step).unwrap_or_else(|outcome| outcome);
+            match outcome {
+                StepOutcome::ArchiveFailed(_) => self.archive_failure_indexes.insert(index),
+                _ => self.archive_failure_indexes.remove(&index),
+            };
             let missing = match &outcome {
                 StepOutcome::Idle => continue,
                 StepOutcome::Missing(ids) => ids.clone(),

@@ -7,8 +7,17 @@ use crate::replica::action::TraceEvent;
 use crate::replica::context::create_context;
 use crate::replica::liveness::heartbeat::HeartbeatRound;
 use crate::types::{ReplicaId, ReplicaSet, View};
+use crate::verdict::Verdict;
 
 impl Replica {
+    /// Returns the number of other members whose last heartbeat said that a majority has outvoted their state.
+    pub fn count_outvoted_peers(&self) -> usize {
+        let verdicts = self.peers.iter_last_heartbeats().map(|(_, heartbeat)| heartbeat.verdict);
+        verdicts
+            .filter(|record| matches!(record.find_verdict(), Some(Verdict::Outvoted { .. })))
+            .count()
+    }
+
     /// Returns what this replica's heartbeat says now, without its times and the fields of a link.
     pub(super) fn describe_self(&self) -> Heartbeat {
         let head = self.consensus.get_head();

@@ -39,7 +39,7 @@ pub(crate) use receiver::Backlog;
 use receiver::Receiver;
 pub(crate) use responses::RESPONSE_BYTES_PER_TURN;
 use vsrlog_core::message::{Message, PROTOCOL_VERSION, Payload, TrafficClass};
-use vsrlog_core::types::ClientIdentity;
+use vsrlog_core::types::{ClientIdentity, ReplicaId};
 
 use crate::body_pool::BodyPool;
 use crate::certificates::Identity;
@@ -206,6 +206,12 @@ impl Connection {
             ip if ip.is_ipv4() => SocketAddr::new(ip, address.port()),
             _ => address,
         }
+    }
+
+    /// See [`ReplicaKeys::is_new_key`](crate::ReplicaKeys::is_new_key).
+    pub(crate) fn has_new_key(&self, replica: ReplicaId) -> bool {
+        let key = self.peer_certificate.as_ref().map(|certificate| certificate.key_fingerprint);
+        key.is_some_and(|key| self.owner.replica_keys.is_new_key(replica, key))
     }
 
     pub(crate) fn is_opening(&self) -> bool {

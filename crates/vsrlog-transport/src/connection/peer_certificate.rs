@@ -19,7 +19,7 @@ pub(crate) struct PeerCertificate {
     handshake_time: UnixTime,
     /// The generation of the authorities that accepted `chain`.
     authority_generation: u64,
-    key_fingerprint: KeyFingerprint,
+    pub(super) key_fingerprint: KeyFingerprint,
     /// The generation of the [`ReplicaKeys`] that last admitted the key.
     key_generation: Option<u64>,
 }

@@ -1,5 +1,6 @@
 //! The replica's latest status, for the threads that do not run the protocol.
 
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -9,11 +10,17 @@ pub(super) struct SharedStatus {
     /// The status, and when it was published.
     latest: Mutex<(ReplicaStatus, Instant)>,
     max_age: Duration,
+    /// Only the metrics show it.
+    pub(super) outvoted_peer_count: AtomicUsize,
 }
 
 impl SharedStatus {
     pub(super) fn new(status: ReplicaStatus, max_age: Duration) -> Self {
-        Self { latest: Mutex::new((status, Instant::now())), max_age }
+        Self {
+            latest: Mutex::new((status, Instant::now())),
+            max_age,
+            outvoted_peer_count: 0.into(),
+        }
     }
 
     /// Replaces the status, unless that would block.

@@ -166,6 +166,26 @@ async fn replica_with_other_replies_than_the_majority_stops_and_names_the_ops() 
 }
 
 #[tokio::test]
+async fn metrics_of_the_majority_report_an_outvoted_member_until_it_is_replaced() {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    let create_machine =
+        |id: ReplicaId| HashedCounts { local_value: id.0 / 2, ..Default::default() };
+    cluster.start_stopped_replicas_with(create_machine).unwrap();
+    cluster.wait_until_ready().unwrap();
+    let count_reports = |cluster: &_| crate::metrics::sum_gauge(cluster, "vsrlog_outvoted_peers");
+    assert_eq!(count_reports(&cluster), 0.0);
+    cluster.connect_client().await.unwrap().submit("diverge").await.unwrap();
+    wait_for_error(&mut cluster, ReplicaId(2)).await;
+
+    wait_until("a peer reports the replica", || count_reports(&cluster) > 0.0).await;
+    assert_eq!(crate::metrics::sum_gauge(&cluster, "vsrlog_members"), 6.0);
+    cluster.erase_replica(ReplicaId(2)).unwrap();
+    let state_machine = HashedCounts::default();
+    cluster.start_replica_with(ReplicaId(2), Default::default(), state_machine).unwrap();
+    wait_until("no peer reports the replica", || count_reports(&cluster) == 0.0).await;
+}
+
+#[tokio::test]
 async fn replies_without_a_majority_stop_all_answers_until_one_state_is_kept() {
     let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
     cluster

@@ -20,6 +20,11 @@ pub(crate) fn count_samples<S>(cluster: &TestCluster<S>, name: &str) -> f64 {
     sum_samples(&create_registry(cluster), &format!("vsrlog_{name}_duration_seconds_count")).0
 }
 
+/// Returns the sum of the gauge `name` over all replicas.
+pub(crate) fn sum_gauge<S>(cluster: &TestCluster<S>, name: &str) -> f64 {
+    sum_samples(&create_registry(cluster), name).0
+}
+
 fn create_registry<S>(cluster: &TestCluster<S>) -> Registry {
     let mut registry = Registry::default();
     for (id, replica) in cluster.iter_replicas() {

@@ -2,9 +2,10 @@
 
 use std::fs;
 
-use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
+use vsrlog::testing::{TEST_TIMEOUT, TestCluster, find_free_address};
 use vsrlog::{
-    Client, Config, Connector, FatalError, Replica, ReplicaError, ReplicaId, ReplicaOptions,
+    Client, Config, Connector, FatalError, Replica, ReplicaError, ReplicaId, ReplicaLocation,
+    ReplicaOptions,
 };
 
 use crate::data_directories::copy_directory;
@@ -75,6 +76,37 @@ async fn removed_replica_with_a_later_epoch_stops_no_member() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn voter_that_missed_the_reuse_of_a_higher_id_connects_to_its_new_owner() {
+    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let operator = cluster.connect_operator().await.unwrap();
+    let id = add_current_standby(&mut cluster, &operator).await;
+    wait_until("the first voter has saved the keys of all four members", || {
+        let metadata = cluster.get_data_directory(FIRST).join("replica-keys").metadata();
+        metadata.is_ok_and(|metadata| metadata.len() >= 32 + 8 * 41)
+    })
+    .await;
+    cluster.stop_replica(FIRST).unwrap();
+    let old_config = cluster.get_config().clone();
+    let membership = operator.with_history_loss_allowed().remove_standby(id).await.unwrap();
+    let _ = cluster.stop_replica(id);
+    fs::remove_dir_all(cluster.get_data_directory(id)).unwrap();
+    let (address, directory) = (find_free_address().unwrap().to_string(), create_directory());
+    let config = cluster.get_config_mut();
+    config.replicas[id.to_index()].address.clone_from(&address);
+    config.add_replica(ReplicaLocation::new(&address, 0), &membership, directory.path()).unwrap();
+    let operator = cluster.connect_operator().await.unwrap();
+    let epoch = operator.add_standby(id, Some(&address), 0).await.unwrap().get_epoch();
+    cluster.start_replica(id).unwrap();
+    operator.wait_until_caught_up(id, |_| {}).await.unwrap();
+    [1, 2].into_iter().for_each(|id| cluster.stop_replica(ReplicaId(id)).unwrap());
+
+    let voter = Replica::start(&old_config, FIRST, Default::default(), RequestCounter::default());
+    let voter = voter.unwrap();
+    wait_until("the voter has the epoch", || voter.get_status().membership.get_epoch() >= epoch)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn reused_id_and_address_admit_only_a_new_key() {
     let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
     let operator = cluster.connect_operator().await.unwrap();
@@ -97,7 +129,7 @@ async fn reused_id_and_address_admit_only_a_new_key() {
     [&entry.certificate, &entry.key].into_iter().for_each(|path| fs::remove_file(path).unwrap());
     let (membership, directory) =
         (cluster.get_replica(FIRST).get_status().membership, create_directory());
-    let location = vsrlog::ReplicaLocation::new(&entry.address, 0);
+    let location = ReplicaLocation::new(&entry.address, 0);
     cluster.get_config_mut().add_replica(location, &membership, directory.path()).unwrap();
     cluster.start_replica(id).unwrap();
     cluster.wait_until_ready().unwrap();

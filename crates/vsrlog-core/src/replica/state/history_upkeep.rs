@@ -56,7 +56,10 @@ pub(in crate::replica) struct HistoryUpkeep {
     confirmed_losses: BTreeSet<u64>,
     pub(in crate::replica) summary: HistorySummary,
     status: HistoryStatus,
+    /// The error of the last request to the archive.
     archive_error: Option<String>,
+    /// The error of a task that keeps failing, such as an upload. The success of other requests does not end it.
+    archive_task_error: Option<String>,
     removal_check: Option<RemovalCheck>,
 }
 
@@ -181,6 +184,12 @@ impl StateManager {
                 history.confirmed_losses.clear();
             }
             history.is_outdated &= !is_current || history.is_restoring;
+        }
+        if event.worker_id == HistoryWorkerId::Archive {
+            if let StepOutcome::ArchiveFailed(error) = &event.outcome {
+                history.archive_task_error = Some(error.message.clone());
+            }
+            history.archive_task_error.take_if(|_| !event.has_failing_task);
         }
         if event.has_reached_archive {
             history.archive_error = None;
@@ -435,7 +444,9 @@ impl StateManager {
                 .consensus
                 .get_membership()
                 .count_voters(source_replicas.iter()),
-            archive_error: self.history.archive_error.clone(),
+            archive_error: (self.history.archive_error.as_ref())
+                .or(self.history.archive_task_error.as_ref())
+                .cloned(),
             ..self.history.status
         })
     }

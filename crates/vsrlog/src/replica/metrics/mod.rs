@@ -4,6 +4,7 @@ mod latency;
 mod status;
 
 use std::fmt;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use prometheus_client::collector::Collector;
@@ -51,7 +52,8 @@ struct ReplicaCollector(Weak<Observables>);
 impl Collector for ReplicaCollector {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let Some(replica) = self.0.upgrade() else { return Ok(()) };
-        status::encode_status(&mut encoder, &replica.get_status())?;
+        let outvoted_peer_count = replica.status.outvoted_peer_count.load(Ordering::Relaxed);
+        status::encode_status(&mut encoder, &replica.get_status(), outvoted_peer_count)?;
         status::encode_transport(&mut encoder, &replica.transport_counters.get_statistics())?;
         replica.lifecycle.latencies.encode_metrics(&mut encoder)
     }

@@ -23,6 +23,7 @@ fn encode_metric(
 pub(super) fn encode_status(
     encoder: &mut DescriptorEncoder<'_>,
     status: &ReplicaStatus,
+    outvoted_peer_count: usize,
 ) -> fmt::Result {
     let labels = [
         ("replica", status.id.to_string()),
@@ -51,11 +52,13 @@ pub(super) fn encode_status(
         ("applied_op", "The highest applied op", status.applied_op.0),
         ("checkpoint_op", "The op of its latest checkpoint", status.checkpoint.head.op.0),
         ("trimmed_op", "The op after which its log starts", status.trimmed_op.0),
+        ("members", "The voters and standbys of its membership", status.membership.get_members().len() as u64),
         ("linked_replicas", "The peers with which it exchanges heartbeats", status.linked_replicas.len() as u64),
         ("damaged_ops", "The entries that await repair", status.damaged_op_count),
         ("damaged_chunks", "The chunks that await repair", status.damaged_chunk_count as u64),
         ("waiting_for_checkpoint", "Whether the next checkpoint waits for the previous one", status.is_waiting_for_checkpoint.into()),
         ("diverged", "Whether the replicas' results differ", status.divergence.is_some().into()),
+        ("outvoted_peers", "The other members that last reported that a majority has other results", outvoted_peer_count as u64),
         ("state_refused", "Whether it refuses clients because of a divergence", status.is_state_refused.into()),
         ("transfer_remaining_bytes", "What its state transfer has yet to fetch", transfer_bytes),
         ("disk_bytes", "The size of the file system of its data directory", disk.total_bytes),
@@ -71,7 +74,7 @@ pub(super) fn encode_status(
         ("history_lost_segments", "The segments of which no intact copy is left", history.lost_segment_count),
         ("archive_bytes", "The part of the history that is verified in the archive", history.archived_bytes.unwrap_or(0)),
         ("archive_damaged_objects", "The objects that it found missing or damaged", history.damaged_object_count as u64),
-        ("archive_failing", "Whether its last request to the archive failed", history.archive_error.is_some().into()),
+        ("archive_failing", "Whether its requests of some kind to the archive fail", history.archive_error.is_some().into()),
     ];
     for (name, help, value) in gauges {
         encode_metric(encoder, name, help, ConstGauge::new(value.cast_signed()))?;

@@ -32,6 +32,7 @@ const MAX_PATH_SIZE: usize = 4096;
 const MAX_CREATION_TIME: Duration = Duration::from_secs(60);
 /// The number of most recently modified files that a start neither examines nor removes. They occupy 2 MiB.
 const RETAINED_FILE_COUNT: usize = 256;
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(5);
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -52,7 +53,8 @@ struct Content {
     path: [u8; MAX_PATH_SIZE],
     slots: [Slot; 2],
     slot_index: u8,
-    reserved: [u8; 7],
+    /// See [`compute_namespace_hash`]. Release 0.2.0 wrote zeros.
+    namespace_hash: [u8; 7],
 }
 
 impl Content {
@@ -111,6 +113,7 @@ impl RecordFile {
             fence(Ordering::Release);
             content.binding = binding;
         }
+        content.namespace_hash = compute_namespace_hash();
         Ok(record_file)
     }
 
@@ -203,6 +206,13 @@ fn compute_binding(data_directory: &Path) -> io::Result<u64> {
     Ok(u128::from_le_bytes(hash.0) as u64)
 }
 
+/// Returns a hash of this process's mount namespace, outside of which a path may name another directory.
+fn compute_namespace_hash() -> [u8; 7] {
+    let namespace = fs::read_link("/proc/self/ns/mnt").unwrap_or_default();
+    let hash = Checksum::compute(namespace.as_os_str().as_bytes());
+    *hash.0.first_chunk().expect("a checksum has 16 bytes")
+}
+
 /// Opens `path`, unless another user could have written it.
 fn open_private_file(path: &Path, flags: OFlags) -> io::Result<File> {
     let flags = flags | OFlags::RDWR | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
@@ -219,8 +229,8 @@ fn open_private_file(path: &Path, flags: OFlags) -> io::Result<File> {
 }
 
 /// Removes this user's files whose data directory has been deleted or replaced, unless their replica
-/// runs. It skips the latest [`RETAINED_FILE_COUNT`] files, because another replica's directory may be
-/// outside this mount namespace, or on a hung file system.
+/// runs. It skips the latest [`RETAINED_FILE_COUNT`] files, and those of other mount namespaces.
+/// Another replica's file system may hang, so it waits for at most [`REMOVAL_TIMEOUT`].
 fn remove_obsolete_files(directory: &Path) -> io::Result<()> {
     let is_record =
         |entry: &DirEntry| entry.file_name().as_bytes().starts_with(FILE_NAME_PREFIX.as_bytes());
@@ -228,7 +238,22 @@ fn remove_obsolete_files(directory: &Path) -> io::Result<()> {
     entries.sort_by_cached_key(|entry| {
         Reverse(entry.metadata().and_then(|metadata| metadata.modified()).ok())
     });
-    for path in entries.iter().skip(RETAINED_FILE_COUNT).map(DirEntry::path) {
+    let paths = Vec::from_iter(entries.iter().skip(RETAINED_FILE_COUNT).map(DirEntry::path));
+    if !paths.is_empty() {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let remove_files = move || {
+            remove_obsolete_paths(paths);
+            sender.send(())
+        };
+        // Without a thread, a later start removes them.
+        let _ = std::thread::Builder::new().name("vsr-records".to_owned()).spawn(remove_files);
+        let _ = receiver.recv_timeout(REMOVAL_TIMEOUT);
+    }
+    Ok(())
+}
+
+fn remove_obsolete_paths(paths: Vec<std::path::PathBuf>) {
+    for path in paths {
         // The lock comes last, so that it never keeps a starting replica from its file.
         if let Ok(file) = open_private_file(&path, OFlags::empty())
             && is_obsolete(&file)
@@ -238,7 +263,6 @@ fn remove_obsolete_files(directory: &Path) -> io::Result<()> {
             let _ = fs::remove_file(path);
         }
     }
-    Ok(())
 }
 
 fn is_obsolete(file: &File) -> bool {
@@ -247,6 +271,9 @@ fn is_obsolete(file: &File) -> bool {
         let age =
             file.metadata().and_then(|metadata| metadata.modified()).map(|time| time.elapsed());
         return matches!(age, Ok(Ok(age)) if age > MAX_CREATION_TIME);
+    }
+    if ![[0; 7], compute_namespace_hash()].contains(&content.namespace_hash) {
+        return false;
     }
     let path = content.path.split(|&byte| byte == 0).next().unwrap_or_default();
     match compute_binding(Path::new(OsStr::from_bytes(path))) {

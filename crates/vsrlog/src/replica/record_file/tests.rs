@@ -119,6 +119,16 @@ fn record_survives_a_start_that_cannot_see_its_data_directory() {
 }
 
 #[test]
+fn record_of_another_mount_namespace_is_never_obsolete() {
+    let (fixture, data) = (Fixture::new(), tempdir().unwrap());
+    let mut record_file = RecordFile::open(fixture.runtime.path(), "other", data.path()).unwrap();
+    drop(data);
+    assert!(is_obsolete(&record_file.file));
+    record_file.get_content_mut().namespace_hash[0] ^= 1;
+    assert!(!is_obsolete(&record_file.file));
+}
+
+#[test]
 fn only_old_files_without_a_data_directory_and_a_process_are_removed() {
     let fixture = Fixture::new();
     let open_other =
