@@ -3,6 +3,7 @@
 slow_standby: one voter, and a standby whose writes of chunks stall.
 slow_standbys: three voters, and three such standbys.
 slow_voter: three voters, of which one is down and one has that stall. The cluster commits.
+No peer can confirm the checkpoint, so the backup must be refused, and succeed with the option that the error names.
 stopped_source: the source is a backup of three voters that got SIGTERM in an idle cluster.
 CONTROL=1 omits the stall or the stop. Needs caveats_services.rs.
 """
@@ -11,6 +12,8 @@ import signal
 import time
 
 from fixture import IS_CONTROL, ProductFault, check_cases, create_service, join_path, run_test
+
+OVERRIDE_OPTION = "--allow-unconfirmed-checkpoint"
 
 
 def check_backup(case):
@@ -33,9 +36,12 @@ def check_backup(case):
     if case == "stopped_source" and not IS_CONTROL:
         cluster.stop_replicas([source], signal.SIGTERM)
     time.sleep(3)
-    result = cluster.run_command(
-        "backup", "create", join_path(f"{case}-backup"), "--replica", source, check=False
-    )
+    arguments = ("backup", "create", join_path(f"{case}-backup"), "--replica", source)
+    result = cluster.run_command(*arguments, check=False)
+    if case == "slow_voter" and not IS_CONTROL:
+        if result.returncode == 0 or OVERRIDE_OPTION not in result.text:
+            raise ProductFault(f"expected a refusal that names {OVERRIDE_OPTION}: {result.text}")
+        result = cluster.run_command(*arguments, OVERRIDE_OPTION, check=False)
     cluster.print_status()
     print("a request gives", cluster.run_command("submit", 1, check=False).text)
     cluster.delete_files()

@@ -7,6 +7,7 @@ loses its disk. All start with the rebuild. CONTROL=1 uses no rebuild. Needs cav
 import os
 import shutil
 import signal
+import time
 
 from fixture import IS_CONTROL, ProductFault, create_service, run_test
 
@@ -21,6 +22,8 @@ def check_start():
     for _ in range(2):
         cluster.run_command("submit", 100)
         cluster.take_checkpoint()
+    # No status shows when the confirmation of that checkpoint is stored.
+    time.sleep(2)
     cluster.stop_replicas([1, 2])
     shutil.rmtree(cluster.get_data_directory(1))
     os.mkdir(cluster.get_data_directory(1))

@@ -60,9 +60,12 @@ pub struct CreateArguments {
     /// The rate at which the data directory is read.
     #[arg(long, value_name = "MIB_S", default_value_t = BackupOptions::default().rate_mib_s)]
     rate_mib_s: NonZeroU32,
-    /// Do not ask the cluster what is committed or whether the checkpoint is correct, and copy the replica's whole log.
+    /// Do not ask the cluster what is committed, and copy the replica's whole log.
     #[arg(long)]
     offline: bool,
+    /// Accept a checkpoint that the replica's peers have not confirmed, although its state may have diverged.
+    #[arg(long)]
+    allow_unconfirmed_checkpoint: bool,
     /// Also read all backups, replace what is missing or damaged, and fail if damage remains.
     #[arg(long)]
     repair: bool,
@@ -167,6 +170,9 @@ fn run_create<S: StateMachine>(
     let mut options = BackupOptions::default().with_state_machine::<S>();
     (options.rate_mib_s, options.repairs) = (arguments.rate_mib_s, arguments.repair);
     options.skipped_ops.clone_from(&arguments.skip_ops);
+    options.allows_unconfirmed_checkpoint = Some(
+        arguments.allow_unconfirmed_checkpoint || arguments.offline && S::has_verified_logic(),
+    );
     if !arguments.offline {
         let connector = create_connector(&config, STATUS_TIMEOUT)?;
         let timeout = Duration::from_millis(arguments.timeout_ms.into());

@@ -46,6 +46,9 @@ pub struct Arguments {
     /// Continue if a data directory cannot be marked as retired, as on a read-only file system.
     #[arg(long)]
     allow_unmarked_directories: bool,
+    /// Start from the latest checkpoint even if too few replicas have confirmed it, so that its state may have diverged.
+    #[arg(long)]
+    allow_unconfirmed_checkpoint: bool,
     /// Omit these ops if they await an import and are not known to be committed.
     #[arg(long, value_name = "OP|FIRST-LAST", value_delimiter = ',', value_parser = parse_op_range)]
     skip_ops: Vec<RangeInclusive<OpNumber>>,
@@ -93,6 +96,9 @@ pub(crate) fn run_command<S: StateMachine>(
     }
     if arguments.allow_unmarked_directories {
         source_directories = source_directories.with_unmarked_directories_allowed();
+    }
+    if !arguments.allow_unconfirmed_checkpoint && !S::has_verified_logic() {
+        source_directories = source_directories.with_confirmation_required();
     }
     let new_config = source_directories
         .create_cluster(&arguments.directory, &locations)

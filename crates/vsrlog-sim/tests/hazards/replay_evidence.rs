@@ -232,3 +232,28 @@ fn wait_for_a_confirmation_does_not_count_toward_a_timer() {
     assert!(!cluster.have_timers_fired(), "the wait has counted as running time");
     assert!(cluster.run_until(delay, Cluster::have_timers_fired), "{cluster}");
 }
+
+#[test]
+fn final_shutdown_waits_longer_for_the_checkpoint_of_a_large_state() {
+    let (mut cluster, client) = start_with_large_state(1);
+    cluster.stall_stage(A, Stage::Checkpoint);
+    cluster.shut_down_replica(A);
+    cluster.run_for(9 * SECOND);
+    cluster.resume_stage(A, Stage::Checkpoint);
+    cluster.wait_until(|cluster| !cluster.is_running(A));
+
+    restart_with_executable(&mut cluster, &[A], UPGRADED_EXECUTABLE_ID);
+    assert_all_respond(&mut cluster, client);
+}
+
+/// One replica against another is a dispute, also if the other is a standby with another executable.
+#[test]
+#[should_panic(expected = "the voter refuses clients")]
+fn standby_with_other_results_does_not_stop_a_sole_voter() {
+    let (mut cluster, client) = start_with_options(create_options(2));
+    cluster.commit_membership(&[A], &[B]);
+    upgrade_in_turn(&mut cluster, client, &[B], UPGRADED_EXECUTABLE_ID);
+    cluster.set_nondeterminism(B, Some(Nondeterminism::State));
+    take_checkpoints(&mut cluster, client, 1);
+    assert!(is_ready(&cluster, A), "the voter refuses clients");
+}

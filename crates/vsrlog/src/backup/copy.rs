@@ -48,7 +48,7 @@ pub struct BackupOptions {
     /// The rate at which the data directory is read. Default: 128.
     pub rate_mib_s: NonZeroU32,
     /// The `view` and `commit` of any replica's status. The backup then includes that op, and ends at the
-    /// replica's next stored reply checksum. It waits for that, and until the replica's peers confirm the checkpoint. Otherwise it
+    /// replica's next stored reply checksum. It waits for that. Otherwise it
     /// includes the whole log, and a restore gives new ops to the entries not recorded as committed.
     pub commit: Option<(View, OpNumber)>,
     /// Whether to also read the whole repository, and to replace what is missing or damaged. The call
@@ -61,6 +61,10 @@ pub struct BackupOptions {
     pub trimmed_ops: Vec<(ReplicaId, Option<OpNumber>)>,
     /// The ops that may be omitted although they would cause [`BackupError::UnconfirmedOpsOmitted`].
     pub skipped_ops: Vec<RangeInclusive<OpNumber>>,
+    /// Whether to accept a checkpoint that the replica's peers have not confirmed, although a majority may have another
+    /// state. Otherwise the call waits for that confirmation, and fails with [`BackupError::UnconfirmedCheckpoint`].
+    /// The default accepts it only without `commit`.
+    pub allows_unconfirmed_checkpoint: Option<bool>,
     pub(super) required_op_reader: Option<RequiredOpReader>,
 }
 
@@ -72,6 +76,7 @@ impl Default for BackupOptions {
             repairs: false,
             trimmed_ops: Vec::new(),
             skipped_ops: Vec::new(),
+            allows_unconfirmed_checkpoint: None,
             required_op_reader: None,
         }
     }

@@ -79,10 +79,15 @@ pub enum BackupError {
     Diverged { data_directory: PathBuf, verdict: Verdict },
     #[error(
         "cannot back up {}: too few replicas have confirmed its checkpoint, so its state may have diverged; try again \
-         when its peers are current, or pass --offline to back up this replica's state unconfirmed",
+         when its peers are current, back up another replica, or pass --allow-unconfirmed-checkpoint",
         data_directory.display()
     )]
     UnconfirmedCheckpoint { data_directory: PathBuf },
+    #[error(
+        "too few replicas have confirmed the checkpoints in these directories, so their state may have diverged; add \
+         further data directories, or pass --allow-unconfirmed-checkpoint"
+    )]
+    NoConfirmedCheckpoint,
     #[error("{} holds no backup", .0.display())]
     NoBackup(PathBuf),
     #[error("{} is neither empty nor a backup directory", .0.display())]

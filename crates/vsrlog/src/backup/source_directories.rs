@@ -21,6 +21,7 @@ use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_core::verdict::Verdict;
 use vsrlog_storage::{DirectoryMetadata, StorageError};
 
+use super::confirmation::select_confirmed_checkpoints;
 use super::earlier_log::{EarlierLog, find_first_omitted_op};
 use super::executables::Executables;
 use super::initial_state::InitialStates;
@@ -72,6 +73,7 @@ pub struct Survivors {
     allows_history_loss: bool,
     omits_recomputable_segments: bool,
     allows_unmarked_directories: bool,
+    allows_unconfirmed_checkpoint: bool,
     skipped_ops: Vec<RangeInclusive<OpNumber>>,
 }
 
@@ -184,6 +186,7 @@ impl Survivors {
             allows_history_loss: false,
             omits_recomputable_segments: false,
             allows_unmarked_directories: false,
+            allows_unconfirmed_checkpoint: true,
             skipped_ops: Vec::new(),
         })
     }
@@ -192,6 +195,13 @@ impl Survivors {
     /// [requires](StateMachine::read_last_required_op) it.
     pub fn with_state_machine<S: StateMachine>(self) -> Self {
         Self { required_op_reader: Some(S::read_last_required_op), ..self }
+    }
+
+    /// Keeps a new cluster from starting at a checkpoint that too few replicas have confirmed, because a majority may
+    /// have had another state. It then replays the log from an earlier one, or the call fails with
+    /// [`BackupError::NoConfirmedCheckpoint`].
+    pub fn with_confirmation_required(self) -> Self {
+        Self { allows_unconfirmed_checkpoint: false, ..self }
     }
 
     /// Lets a new cluster omit the segments of the history that have no intact copy, and required ops that it
@@ -278,10 +288,16 @@ impl Survivors {
         let (directory, archive) =
             (directory.as_ref(), SegmentObjects::open_archive(&self.config)?);
         let directories = self.readers.iter().map(|reader| &reader.metadata);
+        let checkpoints = match self.allows_unconfirmed_checkpoint {
+            true => self.log.checkpoints.clone(),
+            false => select_confirmed_checkpoints(&self.log.checkpoints, directories.clone()),
+        };
+        if checkpoints.is_empty() {
+            return Err(BackupError::NoConfirmedCheckpoint);
+        }
         let chunks =
             self.initial_states.add_chunks(read_directories(directories, archive.clone())?);
         self.create_retirement().check_directories()?;
-        let checkpoints = self.log.checkpoints.clone();
         let marked_chunks = require_archive_marker(chunks.clone(), archive.clone());
         if self.omits_recomputable_segments {
             return self.create_from_chunks(

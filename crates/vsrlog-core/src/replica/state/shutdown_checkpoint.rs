@@ -16,6 +16,10 @@ use crate::types::{Instant, OpNumber};
 const MAX_OPTIONAL_CHECKPOINT_BYTES: u64 = 8 << 20;
 /// It ends before a container runtime's kill after 10 s.
 const MAX_DELAY: Duration = Duration::from_secs(8);
+/// A final shutdown that the next executable may depend on waits longer by the time of a checkpoint at this rate.
+const MIN_CHECKPOINT_BYTES_PER_S: u64 = 8 << 20;
+/// It ends before the kill after 60 s of the supervisors in `deploy/`.
+const MAX_EXTENDED_DELAY: Duration = Duration::from_secs(50);
 /// How long a silent peer may still confirm the checkpoint. A busy machine can exceed the suspicion timeout.
 const MAX_PEER_SILENCE: Duration = Duration::from_secs(1);
 
@@ -26,6 +30,8 @@ pub(in crate::replica) struct ShutdownCheckpoint {
     announced_at: Instant,
     /// The request that a checkpoint should cover if the shutdown is not final, or zero.
     optional_op: OpNumber,
+    /// The estimated size of a checkpoint.
+    checkpoint_bytes: u64,
 }
 
 impl StateManager {
@@ -41,6 +47,7 @@ impl StateManager {
             started_at: context.get_now(),
             announced_at: context.clock.get_machine_time().monotonic,
             optional_op: if is_small { self.apply_feed.get_last_request_op() } else { OpNumber(0) },
+            checkpoint_bytes: bytes,
         });
     }
 
@@ -100,6 +107,14 @@ impl StateManager {
         })
     }
 
+    fn compute_max_delay(&self, context: &StepContext, shutdown: ShutdownCheckpoint) -> Duration {
+        if context.config.has_verified_logic || !self.is_shutdown_final(context) {
+            return MAX_DELAY;
+        }
+        let extension = Duration::from_secs(shutdown.checkpoint_bytes / MIN_CHECKPOINT_BYTES_PER_S);
+        (MAX_DELAY + extension).min(MAX_EXTENDED_DELAY)
+    }
+
     pub(in crate::replica) fn must_delay_shutdown(
         &self,
         context: &StepContext,
@@ -108,7 +123,9 @@ impl StateManager {
     ) -> bool {
         let Some(shutdown) = self.shutdown_checkpoint else { return false };
         let delay = context.get_now() - shutdown.started_at;
-        if delay >= MAX_DELAY || !self.can_save_checkpoint(context, health) {
+        if delay >= self.compute_max_delay(context, shutdown)
+            || !self.can_save_checkpoint(context, health)
+        {
             return false;
         }
         let (feed, saved_op) =
