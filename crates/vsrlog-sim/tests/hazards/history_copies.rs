@@ -241,6 +241,18 @@ fn transfer_after_a_hung_computation_keeps_the_log_until_it_has_verified_the_seg
     });
 }
 
+/// Known bug: a replica with any damaged entry begins its transfer at once, and trusts the peers' reports.
+#[test]
+#[should_panic(expected = "the segment is not recomputed")]
+fn transfer_keeps_the_log_of_a_damaged_segment_although_a_later_entry_is_damaged() {
+    check_segment_is_recomputed(|cluster, _| {
+        cluster.corrupt_entry(B, cluster.get_status(B).head.op);
+        cluster.restart_replica(B);
+        cluster.stall_stage(B, Stage::Apply);
+        cluster.run_for_timeouts(128);
+    });
+}
+
 /// Damages the only copy of a segment, whose entries a standby has not applied. It applies none during `run_stall`.
 fn check_segment_is_recomputed(run_stall: impl FnOnce(&mut Cluster, vsrlog_sim::ClientId)) {
     let options = ClusterOptions { zones: vec![0], spare_zones: vec![0], ..create_options(false) };
