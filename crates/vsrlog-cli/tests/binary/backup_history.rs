@@ -233,6 +233,27 @@ fn new_cluster_does_not_take_the_segments_of_an_unmounted_archive_as_lost() {
 }
 
 #[test]
+fn backup_stores_the_log_while_the_archive_is_unmounted() {
+    let store = TestStore::create_in_directory();
+    let mut cluster = TestCluster::create_with_archive(1, &store.url);
+    cluster.edit_config(|config| config.storage.log_retention_mib = 512);
+    let processes = cluster.start_replicas();
+    let backup = cluster.get_directory().join("backup");
+    expect_success(&mut cluster.build_backup_command(0, &backup));
+    let expected = cluster.append_history("a", 2 * BUDGET_MIB as usize);
+    cluster.wait_until_archived();
+    terminate_replica(&processes, 0);
+    let mount_point = Path::new(store.url.strip_prefix("file://").unwrap());
+    fs::remove_dir_all(mount_point).unwrap();
+    fs::create_dir(mount_point).unwrap();
+
+    expect_error(cluster.build_backup_command(0, &backup).arg("--offline"), "only its log");
+
+    let mut restore = build_url_command("restore", backup.to_str().unwrap());
+    assert!(read_new_cluster(1, &mut restore) == expected);
+}
+
+#[test]
 fn new_cluster_combines_the_blocks_of_a_directory_and_of_the_archive() {
     let store = TestStore::create_in_directory();
     let cluster = TestCluster::create_with_archive(1, &store.url);

@@ -320,7 +320,28 @@ impl Backup<'_> {
         // The log comes last. If it is gone after a long history, the next attempt has little to copy.
         self.copy_missing_segments()?;
         let kept_op = self.source.read_metadata()?.verdict.kept_op;
-        let checkpoint = self.copy_checkpoint(is_last_attempt)?;
+        let previous = self.repository.catalog.checkpoints.last().copied();
+        match (self.copy_checkpoint(is_last_attempt), previous) {
+            // A replay from the previous checkpoint needs nothing of the unavailable one, unless `keep-state` chose that.
+            (Err(BackupError::SourceUnavailable { mut reason, .. }), Some(previous))
+                if is_last_attempt && kept_op <= previous.head.op =>
+            {
+                if self.add_log(previous, kept_op).is_ok() {
+                    let op = self.summary.head.op;
+                    reason += &format!(", so only its log up to op {op} is stored");
+                }
+                Err(self.source.report_unavailable(reason))
+            }
+            (checkpoint, _) => self.add_log(checkpoint?, kept_op),
+        }
+    }
+
+    /// Copies the log, and saves a catalog with it and with `checkpoint`, whose chunks the repository has.
+    fn add_log(
+        &mut self,
+        checkpoint: CheckpointDescriptor,
+        kept_op: OpNumber,
+    ) -> Result<(), BackupError> {
         self.repository
             .catalog
             .add_reply_mark(self.source.read_metadata()?.reply_mark, &checkpoint);
