@@ -392,13 +392,18 @@ fn online_backup_does_not_lock_a_stopped_replica() {
     fixture.cluster.stop_all_replicas().unwrap();
     let (cluster, mut options) = (&fixture.cluster, BackupOptions::default());
     options.commit = Some((status.view, status.commit));
+    let mut has_opened_store = false;
     let result = create_backup_with_store(
         cluster.get_config(),
         cluster.get_data_directory(ReplicaId(0)),
         cluster.get_directory().join("backup"),
         &options,
-        |_| unreachable!("only a locked directory's store is opened"),
+        |checkpoint| {
+            has_opened_store = true;
+            Stored::<Map>::default().restore(checkpoint)
+        },
     );
+    assert!(!has_opened_store, "the backup has locked the directory");
     let error = result.unwrap_err().to_string();
     assert!(error.contains("only an offline backup"), "{error}");
 }
