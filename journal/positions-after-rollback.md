@@ -23,7 +23,19 @@ position silently skipped two new records. Only the consumer has evidence of the
 | Compare after any new connection | Rejected. A replica in a restart loop would starve a consumer on a slow link. |
 | Compare when a newer connection answers | Chosen. A rollback restarts every replica. The cost is one discarded batch and one more fetch per new connection. |
 
-The comparison also covers the ops without records after the last record, because they can have records after a rollback. Test: `python/tests/test_rollback.py`.
+## Rewinding
 
-**Not detected.** A consumer that resumes without a timestamp, and a last item that is trimmed or damaged. A resumed export takes no timestamp. Python subscribes again after
-an exception has interrupted the delivery of a batch, and has no last item until its next batch.
+Testers then found five ways around that check. It ran only when a reply arrived, it read the connection's number late, and the hub of idle watches had none.
+It also failed when a reused op had a new item, although the consumer had lost nothing.
+
+Now one type owns the position of every stream. When a new connection answers or reports an idle log, the stream compares its last item, and continues directly after it.
+
+| Question | Options | Choice |
+|---|---|---|
+| Is the log shorter, or does this replica lag? | A linearizable read needs a query that every state machine accepts. A timeout is no evidence. | The head of a primary that a quorum of statuses confirms. |
+| How does the hub check 10,000 idle watches? | Waking all of them at each new connection costs a read each, and ends the progress of those that nobody awaits. | It asks the oldest connection. An answer proves that no rollback has happened. Otherwise each watch rewinds when it is next called. |
+| Could the replica check a history id? | A list of view starts in the checkpoint would survive trims, but changes a state that replicas of 0.2.0 compare during an upgrade. | The last item, or its log entry while the archive delays it. |
+
+Tests: `crates/vsrlog/tests/cluster/positions/rollbacks.rs` and `python/tests/test_rollback.py`.
+
+**Not detected.** A consumer that [resumes without a timestamp](bugs/caveats-6-resumed-consumer-skips-items.md), and a last item that is trimmed or damaged.

@@ -51,6 +51,14 @@ func TestTransfersExecuteOnceAndInOrderAcrossFailover(t *testing.T) {
 			Position: Position{Op: reply.Op, Index: reply.FirstItemIndex + uint32(index%batchSize)},
 		})
 	}
+	firstReply := unwrapResult(calls[0].Wait(ctx))
+	firstPosition := Position{Op: firstReply.Op, Index: firstReply.FirstItemIndex}
+	resumed := ledger.ExportTransfersAfter(firstPosition, firstReply.TimestampNs)
+	defer resumed.Close()
+	assertEqual(t, readItems(resumed, 1)[0].Transfer, submitted[1])
+	rolledBack := ledger.ExportTransfersAfter(firstPosition, firstReply.TimestampNs+1)
+	defer rolledBack.Close()
+	assertRefusal(t, getError(rolledBack.NextBatch(ctx)), ErrorKindRolledBack)
 	assertEqual(t, unwrapResult(ledger.CreateTransfers(ctx, submitted[:1])).Results[0].Result, TransferResultExists)
 	lastWrite := unwrapResult(calls[batchCount-1].Wait(ctx))
 	assertEqual(t, unwrapResult(ledger.GetSummary(ctx)).TimestampNs >= lastWrite.TimestampNs, true)

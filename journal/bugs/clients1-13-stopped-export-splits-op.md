@@ -3,5 +3,6 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** `export --follow` got SIGTERM while its pipe was full. Its output ended within a line, after 325 of an op's 8,000 lines.
 - **Cause:** `commands/export.rs` does not handle stop signals, so the process ends within `write_all`.
-- **Fix:** None yet. The tester's suggestion: This is usual for a Unix tool, so the manual could state it.
-- **Test:** The reproduction `clients1-13`, `writer/stopped_export_splits_op.py`.
+- **Fix:** At SIGTERM or SIGINT, `export` and `tail --follow` finish the batch that they are writing, and exit with 130. A second signal ends them at once.
+- **Cost:** If the reader of the pipe has stalled, one signal does not end the command.
+- **Test:** The reproduction `clients1-13`.

@@ -5,5 +5,6 @@
   skipped five new ones, without an error.
 - **Cause:** `client/poller.rs` returns the replica's current connection number instead of that of the reply, so `rollback_check.rs` never checks the
   new connection.
-- **Fix:** None yet.
-- **Test:** The reproduction `clients1-2`, `writer/cancelled_subscription_misses_rollback.py`.
+- **Fix:** The core client numbers the connections, and records that of a reply when it arrives.
+- **Cost:** None.
+- **Tests:** `reply_to_a_cancelled_wait_does_not_vouch_for_a_later_connection`, and the reproduction `clients1-2`.

@@ -4,5 +4,6 @@
 - **Symptom:** A consumer stored `position` after a cancelled idle wait. After a restore to an op after its last transfer, it got `LostHistoryError`,
   although it had consumed nothing that was lost.
 - **Cause:** `python/vsrlog/subscription.py` adopts `TransferExport::get_next_op`, which passes ops without transfers.
-- **Fix:** None yet. The tester's suggestion: A subscription of the plain log has `consumed_position` for this case.
-- **Test:** The reproduction `clients1-9`, `writer/export_position_is_lost_after_idle_wait.py`.
+- **Fix:** The `position` of a Python export advances only with its transfers, as it always did without a cancellation. The open export keeps its own progress.
+- **Cost:** None.
+- **Test:** The reproduction `clients1-9`.

@@ -47,6 +47,10 @@ impl From<ClientError> for Failure {
     fn from(error: ClientError) -> Self {
         let mut ops = Vec::new();
         let class_name = match &error {
+            ClientError::UnknownOutcome { cause } => {
+                let (message, execution) = (error.to_string(), error.get_execution());
+                return Self { message, execution, ..Self::from(ClientError::clone(cause)) };
+            }
             ClientError::Call(CallError::Timeout { .. }) => "CallTimeoutError",
             ClientError::Call(CallError::Cancelled { .. }) => "CallCancelledError",
             ClientError::Call(CallError::Closed { .. }) => "ClosedError",

@@ -1,4 +1,4 @@
-//! Streams of committed items. A batch is a list of tuples that begin with the op and the index.
+//! Streams of committed items. A batch is a list of tuples that begin with the op, the index and the timestamp.
 
 use std::sync::Arc;
 
@@ -12,6 +12,9 @@ use crate::ledger::get_reader;
 use crate::operation::Operation;
 use crate::process::ProcessLocal;
 use crate::session::Session;
+
+/// An op, an index, the timestamp of the item there if that is consumed, and whether its whole op is consumed.
+type Start = (u64, u32, Option<u64>, bool);
 
 #[pyclass(frozen, module = "vsrlog._native")]
 pub(crate) struct Subscription(ProcessLocal<Methods>);
@@ -74,10 +77,9 @@ pub(crate) fn subscribe_to_records(
     session: &Session,
     is_plain_log: bool,
     replica: Option<u8>,
-    consumed_timestamp_ns: Option<u64>,
-    op: u64,
-    index: u32,
+    start: Start,
 ) -> PyResult<Subscription> {
+    let (op, index, consumed_timestamp_ns, _) = start;
     let (clients, position) = (session.get_clients()?, Position { op: OpNumber(op), index });
     let mut subscription = if is_plain_log {
         clients.log.subscribe(position)
@@ -110,20 +112,27 @@ pub(crate) fn convert_records(
     records.into_iter().map(convert_record).collect::<Vec<_>>()
 }
 
-/// With `as_buffers`, a batch has one row: the position of its last transfer, and all of them as bytes.
+/// With `as_buffers`, a batch has one row: the position and the timestamp of its last transfer, and all of them as bytes.
 #[pyfunction]
 pub(crate) fn subscribe_to_transfers(
     session: &Session,
     replica: Option<u8>,
     allow_incomplete: bool,
     as_buffers: bool,
-    op: u64,
-    index: u32,
+    start: Start,
 ) -> PyResult<Subscription> {
+    let (op, index, consumed_timestamp_ns, is_op_consumed) = start;
     let export =
         get_reader(session, replica)?.export_transfers(Position { op: OpNumber(op), index });
     let export = if allow_incomplete { export.allow_incomplete() } else { export };
-    Ok(Subscription::new(export, TransferExport::get_next_op, move |source| {
+    let export = match consumed_timestamp_ns.map(vsrlog::Timestamp) {
+        Some(timestamp) if is_op_consumed => export.skip_consumed_op(timestamp),
+        Some(timestamp) => export.skip_consumed_transfer(timestamp),
+        None => export,
+    };
+    // The position does not pass ops without transfers, because a restore may discard them.
+    let get_next_op = |_: &TransferExport| OpNumber(0);
+    Ok(Subscription::new(export, get_next_op, move |source| {
         let future = fetch_from(source, TransferExport::next_batch);
         if !as_buffers {
             return Operation::new(future, |transfers, _| {
@@ -133,7 +142,9 @@ pub(crate) fn subscribe_to_transfers(
         Operation::new(future, |transfers, py| {
             let records: Vec<_> = transfers.iter().map(|transfer| transfer.to_bytes()).collect();
             let last = transfers[transfers.len() - 1];
-            vec![(last.op.0, last.item_index, PyBytes::new(py, records.as_flattened()).unbind())]
+            let timestamp_ns = (!last.lost_fields.timestamp).then_some(last.timestamp_ns);
+            let bytes = PyBytes::new(py, records.as_flattened()).unbind();
+            vec![(last.op.0, last.item_index, timestamp_ns, bytes)]
         })
     }))
 }

@@ -1,9 +1,11 @@
 """Consumers detect a rollback of all disks, after which the cluster uses ops again."""
 
+import itertools
 import json
 import shutil
 import subprocess
 from contextlib import contextmanager
+from unittest import mock
 
 import pytest
 
@@ -75,3 +77,59 @@ def test_export_fails_instead_of_skipping_transfers(ledger_cluster, ledger):
     for _ in range(2):
         with pytest.raises(RolledBackError):
             next(export)
+
+
+def test_resumed_export_and_statement_fail_after_a_rollback(ledger_cluster, ledger):
+    def create_transfer(amount):
+        run_command(ledger_cluster, "transfer", "--from=1", "--to=2", f"--amount={amount}")
+
+    def get_cursors():
+        return [ledger.get_statement(1, newest_first=it, limit=1).cursor for it in (False, True)]
+
+    create_transfer(1)
+    create_transfer(2)
+    kept_cursors = get_cursors()
+    with roll_back_afterwards(ledger_cluster):
+        create_transfer(100)
+        _, kept, lost = itertools.islice(ledger.export_transfers(1), 3)
+        lost_cursors = get_cursors()
+
+    def resume_export(item, export=ledger.export_transfers):
+        return export((item.op, item.item_index), consumed_timestamp_ns=item.timestamp_ns)
+
+    def resume_command(item):
+        options = [f"--from-op={item.op}", f"--consumed-time={item.timestamp_ns}"]
+        return run_command(ledger_cluster, "export", *options, check=False)
+
+    # The log first ends before the lost op, and then after it.
+    for new_count in (0, 5):
+        for _ in range(new_count):
+            create_transfer(3)
+        for export in (ledger.export_transfers, ledger.export_buffers):
+            with pytest.raises(RolledBackError):
+                next(resume_export(lost, export))
+        after_kept, after_lost = resume_command(kept), resume_command(lost)
+        assert (after_kept.returncode, after_kept.stdout.count("\n")) == (0, new_count)
+        assert (after_lost.returncode, after_lost.stdout) == (1, "")
+        for cursor in lost_cursors:
+            with pytest.raises(RolledBackError):
+                ledger.continue_statement(cursor)
+        assert [len(ledger.continue_statement(cursor).rows) for cursor in kept_cursors] == [1, 1]
+    assert next(resume_export(kept)).transfer.amount == 3
+
+
+def test_subscription_that_lost_a_batch_to_an_exception_detects_a_rollback(log_cluster, log):
+    with roll_back_afterwards(log_cluster):
+        subscription = log.subscribe(log.append(b"lost"))
+        next(subscription)
+        log.append(b"interrupted")
+        with (
+            mock.patch.object(subscription._inner, "_convert_row", side_effect=KeyboardInterrupt),
+            pytest.raises(KeyboardInterrupt),
+        ):
+            next(subscription)
+    for _ in range(5):
+        run_command(log_cluster, "append", "new")
+
+    with pytest.raises(RolledBackError):
+        next(subscription)

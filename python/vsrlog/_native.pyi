@@ -126,17 +126,14 @@ def subscribe_to_records(
     session: Session,
     is_plain_log: bool,
     replica: int | None,
-    consumed_timestamp_ns: int | None,
-    op: int,
-    index: int,
+    start: tuple[int, int, int | None, bool],
 ) -> Subscription: ...
 def subscribe_to_transfers(
     session: Session,
     replica: int | None,
     allow_incomplete: bool,
     as_buffers: bool,
-    op: int,
-    index: int,
+    start: tuple[int, int, int | None, bool],
 ) -> Subscription: ...
 def find_op_at_time(session: Session, timestamp_ns: int) -> Operation: ...
 def find_op_before_time(session: Session, timestamp_ns: int) -> Operation: ...

@@ -12,7 +12,6 @@ from .subscription import (
     Position,
     Record,
     Subscription,
-    create_record_subscription,
 )
 
 
@@ -51,7 +50,7 @@ class AsyncClient(AsyncSession):
     ) -> AsyncSubscription[Record]:
         """Return the committed requests of all clients from the op or position `start` on."""
         subscribe = functools.partial(_native.subscribe_to_records, self._session, False, replica)
-        return create_record_subscription(subscribe, start, consumed_timestamp_ns, self._owner)
+        return AsyncSubscription(subscribe, start, consumed_timestamp_ns, Record._make, self._owner)
 
 
 class Client(Session[AsyncClient]):

@@ -14,7 +14,6 @@ from .subscription import (
     Record,
     Subscription,
     convert_optional_position,
-    create_record_subscription,
 )
 from .writer import AsyncLogWriter, LogWriter
 
@@ -106,7 +105,7 @@ class AsyncLogClient(AsyncSession):
     ) -> AsyncSubscription[Record]:
         """Return the records from the op or position `start` on, from `replica` or from any."""
         subscribe = functools.partial(_native.subscribe_to_records, self._session, True, replica)
-        return create_record_subscription(subscribe, start, consumed_timestamp_ns, self._owner)
+        return AsyncSubscription(subscribe, start, consumed_timestamp_ns, Record._make, self._owner)
 
     def get_bounds(self) -> Call[LogBounds]:
         """Return what the log holds, including every append that completed before this call."""

@@ -1,7 +1,8 @@
 """Ordered streams of committed items, which continue across failovers with no gap or duplicate.
 
 An exception can interrupt a fetch after the native subscription has advanced, so the position of
-record is the one kept here. After such an exception, the next fetch subscribes again from it.
+record is the one kept here. After such an exception, the next fetch subscribes again from it,
+and compares the last consumed item to detect a rollback of all disks.
 
 CPython runs a signal handler at the start of a function, after a call of a builtin and in a loop.
 None of these may come between the removal of an item from the buffer and its return.
@@ -48,22 +49,28 @@ class Record(NamedTuple):
 # The first two fields of an item are its position.
 T = TypeVar("T", bound=tuple[Any, ...])
 
+# A position, the timestamp of the item there if that is consumed, and whether its whole op is.
+_NativeStart = tuple[int, int, int | None, bool]
+
 
 class AsyncSubscription(Generic[T]):
     """An endless iterator for one consumer. An error or a cancellation loses nothing."""
 
     def __init__(
         self,
-        subscribe: Callable[[int, int], _native.Subscription],
+        subscribe: Callable[[_NativeStart], _native.Subscription],
         start: int | Position,
+        consumed_timestamp_ns: int | None,
         convert_row: Callable[[Any], T],
         owner: object,
     ) -> None:
         self._subscribe = subscribe
-        self._position = start if isinstance(start, tuple) else (start, 0)
+        op, index = start if isinstance(start, tuple) else (start, 0)
+        self._position = (op, index if consumed_timestamp_ns is None else index + 1)
+        self._last_item: _NativeStart = (op, index, consumed_timestamp_ns, False)
         self._convert_row = convert_row
         self._owner = owner
-        self._source: _native.Subscription = subscribe(*self._position)
+        self._source: _native.Subscription = subscribe(self._last_item)
         self._is_fetch_incomplete = False
         self._buffer: deque[T] = deque()
         self._lock = _native.WaiterLock()
@@ -99,12 +106,21 @@ class AsyncSubscription(Generic[T]):
             if (op := self._source.find_awaited_op()) is not None:
                 self._position = max(self._position, (op, 0))
             else:
-                self._source = self._subscribe(*self._position)
+                self._source = self._subscribe(self._get_restart_arguments())
         self._is_fetch_incomplete = True
         return Fetch(self._source.fetch_batch(), self._store_rows, self._owner)
 
+    def _get_restart_arguments(self) -> _NativeStart:
+        op, _, timestamp_ns, _ = self._last_item
+        # The ops that the position has passed since that item may be trimmed.
+        if timestamp_ns is None or self._position[0] > op + 1:
+            return (*self._position, None, False)
+        return self._last_item
+
     def _store_rows(self, rows: list[Any]) -> None:
+        op, index, timestamp_ns = rows[-1][:3]
         self._buffer = deque(map(self._convert_row, rows))
+        self._last_item = (op, index, timestamp_ns, True)
         self._is_fetch_incomplete = False
 
     def _take_item(self) -> T:
@@ -119,24 +135,6 @@ class AsyncSubscription(Generic[T]):
         items, self._buffer = list(self._buffer), deque()
         self._position = (items[-1][0] + 1, 0)
         return items
-
-
-def create_record_subscription(
-    subscribe: Callable[[int | None, int, int], _native.Subscription],
-    start: int | Position,
-    consumed_timestamp_ns: int | None,
-    owner: object,
-) -> AsyncSubscription[Record]:
-    """With `consumed_timestamp_ns`, the record at `start` is compared and skipped."""
-    op, index = start if isinstance(start, tuple) else (start, 0)
-    first_position = Position(op, index if consumed_timestamp_ns is None else index + 1)
-
-    def subscribe_from(next_op: int, next_index: int) -> _native.Subscription:
-        if (next_op, next_index) == first_position:
-            return subscribe(consumed_timestamp_ns, op, index)
-        return subscribe(None, next_op, next_index)
-
-    return AsyncSubscription(subscribe_from, first_position, Record._make, owner)
 
 
 class Subscription(Generic[T]):

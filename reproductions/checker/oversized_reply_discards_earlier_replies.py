@@ -38,7 +38,7 @@ def run_test():
     print(result := client.stdout.read())
     if not result:
         raise RuntimeError("the client has printed no result")
-    return "small reply: Err(Call(ReplyUnavailable" in result
+    return "small reply: Ok(" not in result
 
 
 run_in_namespaces(run_test)

@@ -79,6 +79,14 @@ final class LedgerTest {
                 assertEqual(states.get(index).position(), new Position(reply.op(), reply.firstItemIndex() + index % batchSize));
             }
         }
+        BatchReply<TransferOutcome> firstReply = calls.get(0).join();
+        Position firstPosition = new Position(firstReply.op(), firstReply.firstItemIndex());
+        try (var export = ledger.exportTransfersAfter(firstPosition, firstReply.timestampNs())) {
+            assertEqual(export.nextBatch().get(0).transfer(), submitted.get(1));
+        }
+        try (var export = ledger.exportTransfersAfter(firstPosition, 1)) {
+            assertRefusal(ErrorKind.ROLLED_BACK, () -> export.nextBatch());
+        }
         assertEqual(submitTransfer(submitted.get(0)).result(), TransferResult.EXISTS);
         assertEqual(lookupCustomer().credits(), Uint128.of(3L * batchCount * batchSize));
     }

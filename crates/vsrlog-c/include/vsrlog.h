@@ -320,7 +320,8 @@ enum VsrlogOperation
    */
   VsrlogOperation_FindOpAtTime = 73,
   /**
-   * Creates the handle of an export from `position` with `flags`, which is usable at once.
+   * Creates the handle of an export from `position` with `flags`, which is usable at once. Unless `timestamp_ns`
+   * is 0, it skips the transfer at `position`, and checks that it has that time.
    */
   VsrlogOperation_ExportTransfers = 74,
   /**

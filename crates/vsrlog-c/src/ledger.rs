@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fernhollow::{BatchReply, ExportedTransfer};
-use vsrlog_client::Position;
+use vsrlog_client::{Position, Timestamp};
 use zerocopy::{Immutable, IntoBytes, transmute};
 
 use crate::message::{Output, PendingCall, Request, complete_call, convert_call};
@@ -140,6 +140,10 @@ pub(crate) fn export_transfers(session: &Arc<Session>, request: Request<'_>) -> 
     let export = session.ledger.export_transfers(request.get_position());
     let allows_incomplete = request.arguments.flags & Arguments::ALLOW_INCOMPLETE != 0;
     let export = if allows_incomplete { export.allow_incomplete() } else { export };
+    let export = match request.arguments.timestamp_ns {
+        0 => export,
+        timestamp_ns => export.skip_consumed_transfer(Timestamp(timestamp_ns)),
+    };
     session.insert_stream(request.call_id, Stream::Transfers(Box::new(export)));
     Ok(complete_call())
 }

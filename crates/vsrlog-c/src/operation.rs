@@ -66,7 +66,8 @@ pub enum Operation {
     GetSummary = 72,
     /// Returns the position from which an export has the transfers since `timestamp_ns`.
     FindOpAtTime = 73,
-    /// Creates the handle of an export from `position` with `flags`, which is usable at once.
+    /// Creates the handle of an export from `position` with `flags`, which is usable at once. Unless `timestamp_ns`
+    /// is 0, it skips the transfer at `position`, and checks that it has that time.
     ExportTransfers = 74,
     /// Takes a `StatementQuery`, and returns a `StatementHeader`, a cursor and up to `max_count` `StatementRow`s.
     GetStatement = 75,

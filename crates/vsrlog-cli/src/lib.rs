@@ -68,8 +68,8 @@ use vsrlog::StateMachine;
 pub use self::arguments::{ClientArguments, ConfigArguments};
 pub use self::output::{format_table, format_timestamp};
 pub use self::process::{
-    Interrupted, convert_later_error, exit_when_output_closes, install_logger, report_error,
-    report_outage, watch_stop_signals,
+    Interrupted, convert_later_error, exit_between_batches_on_signal, exit_when_output_closes,
+    install_logger, report_error, report_outage, watch_stop_signals, write_whole_batch,
 };
 pub use self::start::{register_metrics, run_replica};
 

@@ -3,7 +3,8 @@
 use std::io::{self, IsTerminal, Write};
 use std::path::Path;
 use std::process::ExitCode;
-use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 use anyhow::Context;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -14,7 +15,12 @@ use vsrlog::{CallError, ClientError};
 
 use crate::line_queue::{FLUSH_TIMEOUT, LineQueue};
 
+const INTERRUPTED_EXIT_CODE: u8 = 130;
 const CLOSED_PIPE_EXIT_CODE: u8 = 141;
+
+/// Is held during [`write_whole_batch`].
+static BATCH_LOCK: Mutex<()> = Mutex::new(());
+static HAS_STOP_SIGNAL: AtomicBool = AtomicBool::new(false);
 
 /// Standard error, once the process has become a server.
 static SERVER_LOG: OnceLock<LineQueue> = OnceLock::new();
@@ -43,7 +49,11 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     let line = format!("error: {}\n", messages.join(": "));
     let _ = open_error_output().write_all(line.as_bytes());
     SERVER_LOG.get().inspect(|log| log.flush_lines());
-    if error.is::<Interrupted>() { ExitCode::from(130) } else { ExitCode::FAILURE }
+    if error.is::<Interrupted>() {
+        ExitCode::from(INTERRUPTED_EXIT_CODE)
+    } else {
+        ExitCode::FAILURE
+    }
 }
 
 /// Converts the `error` of a call that follows the effect of its command, which `message` describes. The result
@@ -63,6 +73,39 @@ pub fn exit_when_output_closes() {
             std::process::exit(CLOSED_PIPE_EXIT_CODE.into());
         }
     });
+}
+
+/// Ends the process at SIGTERM or SIGINT, once no [`write_whole_batch`] is running. A second signal ends it at once,
+/// because the reader of the output may have stalled.
+pub fn exit_between_batches_on_signal() -> anyhow::Result<()> {
+    let exit = || std::process::exit(INTERRUPTED_EXIT_CODE.into());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.context("cannot start the async runtime")?;
+    let first_signal = runtime.block_on(async { watch_stop_signals().map(Box::pin) })?;
+    let wait_for_signals = async move {
+        first_signal.await;
+        let second_signal = watch_stop_signals();
+        HAS_STOP_SIGNAL.store(true, Ordering::SeqCst);
+        if BATCH_LOCK.try_lock().map(|_guard| exit()).is_err()
+            && let Ok(signal) = second_signal
+        {
+            signal.await;
+        }
+        exit()
+    };
+    let thread = std::thread::Builder::new().spawn(move || runtime.block_on(wait_for_signals));
+    thread.map(drop).context("cannot start the thread that handles signals")
+}
+
+/// Calls `write_batch`, which must flush its output. See [`exit_between_batches_on_signal`].
+pub fn write_whole_batch(write_batch: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let guard = BATCH_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+    let result = write_batch();
+    drop(guard);
+    if result.is_ok() && HAS_STOP_SIGNAL.load(Ordering::SeqCst) {
+        std::process::exit(INTERRUPTED_EXIT_CODE.into());
+    }
+    result
 }
 
 /// Returns whether `error` of a subscription means only that no replica answers. It then prints a

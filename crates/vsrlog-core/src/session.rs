@@ -106,13 +106,28 @@ struct Session {
     active_at_units: u64,
     /// The replies to the consecutive requests that end with `last_request`.
     replies: VecDeque<RetainedReply>,
+    /// The unacknowledged replies before one that was too large, in ascending order. A checkpoint has no field for them,
+    /// and must equal that of release 0.2.0, so they are not replicated state.
+    #[serde(skip)]
+    displaced_replies: Vec<(RequestNumber, RetainedReply)>,
 }
 
 impl Session {
+    fn new(registration: Registration) -> Self {
+        let (last_request, chain, active_at_units, replies, displaced_replies) = Default::default();
+        Self { registration, last_request, chain, active_at_units, replies, displaced_replies }
+    }
+
     /// Drops all but the last `retained_count` replies, and returns the bytes charged for them.
     fn drop_replies(&mut self, retained_count: usize) -> usize {
         let dropped_count = self.replies.len().saturating_sub(retained_count);
         self.replies.drain(..dropped_count).map(|reply| compute_charge(&reply.2)).sum()
+    }
+
+    /// Drops the displaced replies up to `last_number`, and returns the bytes charged for them.
+    fn drop_displaced_replies(&mut self, last_number: RequestNumber) -> usize {
+        let count = self.displaced_replies.partition_point(|(number, _)| *number <= last_number);
+        self.displaced_replies.drain(..count).map(|(_, reply)| compute_charge(&reply.2)).sum()
     }
 }
 
@@ -143,6 +158,9 @@ pub(crate) struct SessionTable {
     max_reply_bytes: usize,
     /// The sum of all `SessionTick` entries.
     elapsed_units: u64,
+    /// The charge of all displaced replies, which get what `reply_bytes` leaves of `max_reply_bytes`.
+    #[serde(skip)]
+    displaced_bytes: usize,
 }
 
 /// Why an entry does not fit the session table. No primary writes such an entry.
@@ -166,25 +184,26 @@ impl SessionTable {
         id: SessionId,
         registration: Registration,
     ) -> Result<(), SessionError> {
-        let (last_request, chain, replies) = Default::default();
-        let active_at_units = self.elapsed_units;
-        let session = Session { registration, last_request, chain, active_at_units, replies };
+        let session = Session { active_at_units: self.elapsed_units, ..Session::new(registration) };
         let replaced = self.sessions.insert(id, Arc::new(session));
         replaced.map_or(Ok(()), |_| Err(SessionError::Duplicate(id)))
     }
 
     pub(crate) fn expire_session(&mut self, id: SessionId) -> Result<(), SessionError> {
         let mut session = self.sessions.remove(&id).ok_or(SessionError::Missing(id))?;
-        self.reply_bytes -= Arc::make_mut(&mut session).drop_replies(0);
+        let session = Arc::make_mut(&mut session);
+        self.reply_bytes -= session.drop_replies(0);
+        self.displaced_bytes -= session.drop_displaced_replies(session.last_request);
         Ok(())
     }
 
     /// Returns a copy without what depends on the encoding of replies.
     pub(crate) fn clone_without_replies(&self) -> Self {
         let sessions = (self.sessions.iter()).map(|(&id, session)| {
-            (id, Arc::new(Session { replies: VecDeque::new(), ..**session }))
+            let (replies, displaced_replies) = Default::default();
+            (id, Arc::new(Session { replies, displaced_replies, ..**session }))
         });
-        Self { sessions: sessions.collect(), reply_bytes: 0, ..*self }
+        Self { sessions: sessions.collect(), reply_bytes: 0, displaced_bytes: 0, ..*self }
     }
 
     pub(crate) fn record_tick(&mut self, units: u8) {
@@ -226,11 +245,32 @@ impl SessionTable {
             let request_checksum = request_checksum.unwrap_or_default();
             session.replies.push_back(RetainedReply(header.op, request_checksum, reply));
             retained_count = usize::from(header.unacknowledged_count);
+        } else {
+            let first_number = header.request_number - session.replies.len() as u64;
+            for (offset, reply) in (0..).zip(&session.replies) {
+                self.displaced_bytes += compute_charge(&reply.2);
+                session.displaced_replies.push((first_number + offset, reply.clone()));
+            }
         }
         self.reply_bytes -= session.drop_replies(retained_count);
+        if self.displaced_bytes > 0 {
+            let acknowledged =
+                header.request_number.0.saturating_sub(header.unacknowledged_count.into());
+            self.displaced_bytes -= session.drop_displaced_replies(RequestNumber(acknowledged));
+            if self.reply_bytes + self.displaced_bytes > self.max_reply_bytes {
+                self.evict_displaced_replies();
+            }
+        }
         if self.reply_bytes > self.max_reply_bytes {
             self.evict_oldest_replies();
         }
+    }
+
+    fn evict_displaced_replies(&mut self) {
+        for session in self.sessions.values_mut().filter(|it| !it.displaced_replies.is_empty()) {
+            Arc::make_mut(session).displaced_replies = Vec::new();
+        }
+        self.displaced_bytes = 0;
     }
 
     /// Frees a quarter of the budget, so that the cost of the scan is amortized.
@@ -274,7 +314,11 @@ impl SessionTable {
             return RequestState::NotExecuted;
         };
         let age = session.last_request.count_since(number) as usize;
-        match session.replies.iter().nth_back(age) {
+        let find_displaced = || {
+            let replies = &session.displaced_replies;
+            Some(&replies[replies.binary_search_by_key(&number, |(number, _)| *number).ok()?].1)
+        };
+        match session.replies.iter().nth_back(age).or_else(find_displaced) {
             Some(reply) => RequestState::Executed(reply),
             None => RequestState::ReplyDropped(session.last_request, session.chain),
         }
@@ -334,9 +378,69 @@ impl From<FirstFormatTable> for SessionTable {
             let FirstFormatSession { registration, last_request, replies } = session;
             let replies =
                 replies.into_iter().map(|(op, body)| RetainedReply(op, 0, body)).collect();
-            let (chain, active_at_units) = Default::default();
-            (id, Arc::new(Session { registration, last_request, chain, active_at_units, replies }))
+            (id, Arc::new(Session { last_request, replies, ..Session::new(registration) }))
         });
-        Self { sessions: sessions.collect(), reply_bytes, max_reply_bytes, elapsed_units: 0 }
+        Self { sessions: sessions.collect(), reply_bytes, max_reply_bytes, ..Self::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::entry::{Body, Entry, EntryContent, EntryKind, LogHead};
+    use crate::value::{decode_value, encode_value};
+
+    const SESSION: SessionId = SessionId(1);
+
+    fn record_reply(
+        table: &mut SessionTable,
+        number: u64,
+        unacknowledged_count: u16,
+        reply: Option<&'static str>,
+    ) {
+        let content = EntryContent {
+            session: SESSION,
+            request_number: RequestNumber(number),
+            unacknowledged_count,
+            ..EntryContent::new(EntryKind::Request, Body::new(Vec::new()))
+        };
+        let (epoch, view, timestamp) = Default::default();
+        let entry = Entry::new(&LogHead::default(), epoch, view, timestamp, content);
+        table.record_reply(entry.get_header(), Some(number), reply.map(Bytes::from));
+    }
+
+    /// The second of three unacknowledged replies is too large.
+    fn create_table() -> SessionTable {
+        let mut table = SessionTable { max_reply_bytes: 1 << 20, ..SessionTable::default() };
+        let registration = Registration { nonce: 1.into(), owner: ClientIdentity::default() };
+        table.register_session(SESSION, registration).unwrap();
+        for (number, reply) in (1..).zip([Some("first"), None, Some("third")]) {
+            record_reply(&mut table, number.into(), number, reply);
+        }
+        table
+    }
+
+    fn find_reply(table: &SessionTable, number: u64) -> Option<Bytes> {
+        match table.find_request(SESSION, RequestNumber(number)) {
+            RequestState::Executed(reply) => Some(reply.2.clone()),
+            _ => None,
+        }
+    }
+
+    #[test]
+    fn reply_before_an_oversized_one_is_retained_until_it_is_acknowledged() {
+        let mut table = create_table();
+        let replies = [1, 2, 3].map(|number| find_reply(&table, number));
+        assert_eq!(replies, [Some("first".into()), None, Some("third".into())]);
+        record_reply(&mut table, 4, 3, Some("fourth"));
+        assert_eq!((find_reply(&table, 1), table.displaced_bytes), (None, 0));
+    }
+
+    /// A known issue of untyped state machines.
+    #[test]
+    #[should_panic(expected = "the checkpoint lacks the reply")]
+    fn reply_before_an_oversized_one_survives_a_checkpoint() {
+        let table = decode_value(&encode_value(&create_table(), Vec::new()).unwrap()).unwrap();
+        assert!(find_reply(&table, 1).is_some(), "the checkpoint lacks the reply");
     }
 }

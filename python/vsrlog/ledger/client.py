@@ -169,23 +169,42 @@ class AsyncLedgerClient(AsyncSession):
         return AsyncAccountExport(self._session, op, replica, self._owner)
 
     def export_transfers(
-        self, start: int | Position, *, replica: int | None = None, allow_incomplete: bool = False
+        self,
+        start: int | Position,
+        *,
+        replica: int | None = None,
+        allow_incomplete: bool = False,
+        consumed_timestamp_ns: int | None = None,
     ) -> AsyncSubscription[ExportedTransfer]:
         """Return the decided transfers of all clients from the op or position `start` on.
 
         With `allow_incomplete`, ops from which release 0.1.0 discarded transfers are no error.
+        With `consumed_timestamp_ns`, the transfer at `start` is compared and skipped.
         """
         arguments = (self._session, replica, allow_incomplete, False)
         subscribe = partial(_native.subscribe_to_transfers, *arguments)
-        return AsyncSubscription(subscribe, start, convert_exported_transfer, self._owner)
+        return AsyncSubscription(
+            subscribe, start, consumed_timestamp_ns, convert_exported_transfer, self._owner
+        )
 
     def export_buffers(
-        self, start: int | Position, *, replica: int | None = None, allow_incomplete: bool = False
+        self,
+        start: int | Position,
+        *,
+        replica: int | None = None,
+        allow_incomplete: bool = False,
+        consumed_timestamp_ns: int | None = None,
     ) -> AsyncSubscription[ExportedBuffer]:
         """Like `export_transfers`, with thousands of transfers in each item."""
         arguments = (self._session, replica, allow_incomplete, True)
         subscribe = partial(_native.subscribe_to_transfers, *arguments)
-        return AsyncSubscription(subscribe, start, ExportedBuffer._make, self._owner)
+        return AsyncSubscription(
+            subscribe,
+            start,
+            consumed_timestamp_ns,
+            lambda row: ExportedBuffer(row[0], row[1], row[3]),
+            self._owner,
+        )
 
     def find_op_at_time(self, timestamp_ns: int) -> Call[int]:
         """Return the op from which an export has the transfers from `timestamp_ns` on."""
@@ -233,15 +252,39 @@ class LedgerClient(Session[AsyncLedgerClient]):
         return AccountExport(self.nonblocking._session, op, replica, self.nonblocking._owner)
 
     def export_transfers(
-        self, start: int | Position, *, replica: int | None = None, allow_incomplete: bool = False
+        self,
+        start: int | Position,
+        *,
+        replica: int | None = None,
+        allow_incomplete: bool = False,
+        consumed_timestamp_ns: int | None = None,
     ) -> Subscription[ExportedTransfer]:
         """Return the decided transfers of all clients from the op or position `start` on."""
         export = self.nonblocking.export_transfers
-        return Subscription(export(start, replica=replica, allow_incomplete=allow_incomplete))
+        return Subscription(
+            export(
+                start,
+                replica=replica,
+                allow_incomplete=allow_incomplete,
+                consumed_timestamp_ns=consumed_timestamp_ns,
+            )
+        )
 
     def export_buffers(
-        self, start: int | Position, *, replica: int | None = None, allow_incomplete: bool = False
+        self,
+        start: int | Position,
+        *,
+        replica: int | None = None,
+        allow_incomplete: bool = False,
+        consumed_timestamp_ns: int | None = None,
     ) -> Subscription[ExportedBuffer]:
         """Like `export_transfers`, with thousands of transfers in each item."""
         export = self.nonblocking.export_buffers
-        return Subscription(export(start, replica=replica, allow_incomplete=allow_incomplete))
+        return Subscription(
+            export(
+                start,
+                replica=replica,
+                allow_incomplete=allow_incomplete,
+                consumed_timestamp_ns=consumed_timestamp_ns,
+            )
+        )

@@ -28,15 +28,14 @@ struct PendingPage {
 #[must_use = "an export fetches transfers only when it is asked for them"]
 pub struct TransferExport {
     client: LedgerClient,
-    start: Position,
-    /// Whether the cluster has confirmed that `start` belongs to its history.
+    /// Whether the cluster has confirmed that the start belongs to its history.
     is_resolved: bool,
     allows_incomplete: bool,
     has_tried_import: bool,
-    /// The first op after `transfers`.
-    fetch_op: OpNumber,
-    /// The highest op that a replica has reported as applied.
+    /// The highest op that a replica has reported as applied since the export began or rewound.
     applied_op: OpNumber,
+    has_received_page: bool,
+    /// Has the position after `transfers`.
     rollback_check: RollbackCheck,
     /// Consecutive, from [`Self::get_page_op`] on.
     pending_pages: VecDeque<PendingPage>,
@@ -49,6 +48,23 @@ impl TransferExport {
     /// instead of failing with [`LedgerError::IncompleteHistory`].
     pub fn allow_incomplete(self) -> Self {
         Self { allows_incomplete: true, ..self }
+    }
+
+    /// Skips the transfer at this new export's position, which the caller has consumed with `timestamp`. It detects a
+    /// rollback of all disks as [`Subscription::skip_consumed_record`](vsrlog::Subscription::skip_consumed_record) does.
+    ///
+    /// # Panics
+    ///
+    /// If the export has already fetched transfers.
+    pub fn skip_consumed_transfer(mut self, timestamp: Timestamp) -> Self {
+        self.rollback_check.skip_consumed_item(timestamp, false);
+        Self { pending_pages: VecDeque::new(), ..self }
+    }
+
+    /// Like [`TransferExport::skip_consumed_transfer`], for a caller that has consumed the whole op.
+    pub fn skip_consumed_op(mut self, timestamp: Timestamp) -> Self {
+        self.rollback_check.skip_consumed_item(timestamp, true);
+        Self { pending_pages: VecDeque::new(), ..self }
     }
 
     /// Waits for the transfers of the next one or more ops. An op is never split, so an export from
@@ -66,13 +82,18 @@ impl TransferExport {
         last_op: OpNumber,
     ) -> Result<Option<Vec<ExportedTransfer>>, LedgerError> {
         if !self.is_resolved {
-            self.start = self.client.client.resolve_position(self.start).await?;
+            let start = self.rollback_check.get_covered_position();
+            let resolved_start = self.client.client.resolve_position(start).await?;
             // A replica that lags behind this op may not know of a finished deletion.
-            self.applied_op = self.client.with_read_replica(None).get_summary().await?.op;
-            (self.fetch_op, self.is_resolved) = (self.start.op, true);
-            self.rollback_check = RollbackCheck::new(self.start);
+            let applied_op = self.client.with_read_replica(None).get_summary().await?.op;
+            (self.applied_op, self.is_resolved) = (applied_op, true);
+            if resolved_start != start && !self.rollback_check.is_comparing() {
+                self.rollback_check = RollbackCheck::new(resolved_start).with_archived_items();
+            }
         }
-        while self.transfers.is_empty() && self.fetch_op <= last_op {
+        while self.transfers.is_empty()
+            && (self.get_page_op() <= last_op || self.rollback_check.is_comparing())
+        {
             self.fetch_page().await?;
         }
         let count = self.transfers.partition_point(|transfer| transfer.op <= last_op);
@@ -83,16 +104,13 @@ impl TransferExport {
 
     /// Returns the first op that has not been exported.
     pub fn get_next_op(&self) -> OpNumber {
-        self.transfers.first().map_or(self.fetch_op, |transfer| transfer.op)
+        let fetch_op = self.rollback_check.get_covered_position().op;
+        self.transfers.first().map_or(fetch_op, |transfer| transfer.op)
     }
 
-    fn get_fetch_position(&self) -> Position {
-        self.start.max(self.fetch_op.into())
-    }
-
-    /// Returns the first op of the next page. It precedes `fetch_op` while `rollback_check` reads ops again.
+    /// Returns the first op of the next page.
     fn get_page_op(&self) -> OpNumber {
-        self.rollback_check.get_request_position(self.get_fetch_position()).op
+        self.rollback_check.get_request_position().op
     }
 
     fn request_page(&mut self, ops: ExportRange, min_op: OpNumber) {
@@ -119,25 +137,28 @@ impl TransferExport {
             let ops = ExportRange { first_op: self.get_page_op().0, last_op: u64::MAX };
             self.request_page(ops, self.get_page_op().max(self.applied_op));
         }
-        let result = self.pending_pages[0].poll.receive_reply().await;
+        let result =
+            self.pending_pages[0].poll.receive_checked_reply(&mut self.rollback_check).await;
         if let Err(error @ ClientError::Call(CallError::Timeout { .. })) = result {
             return Err(error.into());
         }
         // The later pages stay pending only if this one is whole.
         let mut later_pages = std::mem::take(&mut self.pending_pages);
-        let PendingPage { ops, poll } = later_pages.pop_front().expect("a page was pending");
-        let position = self.get_fetch_position();
+        let PendingPage { ops, .. } = later_pages.pop_front().expect("a page was pending");
         let reply = match result {
             // The prefetched pages compete for `max_pending_bytes`. The next request is sent alone.
             Err(ClientError::Call(CallError::QueueFull { .. })) if ops.last_op != u64::MAX => {
                 return Ok(());
             }
-            Err(error) if self.rollback_check.ignore_error(position, &error) => return Ok(()),
             result => result?,
         };
-        if !self.rollback_check.accept_reply(position, poll.get_connection_number()) {
+        let Some(reply) = reply else {
+            if self.has_received_page {
+                // A rollback of all disks may have discarded that op.
+                self.applied_op = OpNumber(0);
+            }
             return Ok(());
-        }
+        };
         let ExportPage { progress, hints, mut transfers } = ExportPage::decode(&reply.body)?;
         if ops.first_op < progress.first_imported_op && !self.has_tried_import {
             self.client.try_import_log().await?;
@@ -146,32 +167,20 @@ impl TransferExport {
         }
         match check_progress(&progress, ops.first_op) {
             Err(LedgerError::IncompleteHistory { .. }) if self.allows_incomplete => {}
-            Err(LedgerError::Client(error))
-                if self.rollback_check.ignore_error(position, &error) =>
-            {
-                return Ok(());
+            Err(LedgerError::Client(error)) => {
+                return Ok(self.rollback_check.skip_unreadable_items(error)?);
             }
             result => result?,
         }
         let end_op = OpNumber(progress.next_op).min(reply.op + 1);
-        self.rollback_check.compare_items(
-            position,
-            transfers.iter().map(identify_transfer),
-            end_op.into(),
-        )?;
-        self.applied_op = self.applied_op.max(reply.op);
-        self.fetch_op = self.fetch_op.max(end_op);
+        self.rollback_check.accept_items(&mut transfers, identify_transfer, end_op.into())?;
+        (self.applied_op, self.has_received_page) = (self.applied_op.max(reply.op), true);
         if end_op.0 > ops.last_op {
             self.pending_pages = later_pages;
         }
-        transfers.drain(
-            ..transfers.partition_point(|transfer| identify_transfer(transfer).0 < position),
-        );
-        if ops.first_op < progress.first_imported_op && end_op == self.fetch_op {
+        if ops.first_op < progress.first_imported_op && !self.rollback_check.is_comparing() {
             // An import can still add transfers to these ops, and change their timestamps.
-            self.rollback_check.forget_items_before(self.get_fetch_position());
-        } else if let Some((position, timestamp)) = transfers.last().map(identify_transfer) {
-            self.rollback_check.record_item(position, timestamp);
+            self.rollback_check.forget_items();
         }
         self.prefetch_pages(&hints);
         self.transfers = transfers;
@@ -197,13 +206,12 @@ impl LedgerClient {
         let start = start.into().max(OpNumber(1).into());
         TransferExport {
             client: self.clone(),
-            start,
             is_resolved: false,
             allows_incomplete: false,
             has_tried_import: false,
-            fetch_op: start.op,
             applied_op: OpNumber(0),
-            rollback_check: RollbackCheck::new(start),
+            has_received_page: false,
+            rollback_check: RollbackCheck::new(start).with_archived_items(),
             pending_pages: VecDeque::new(),
             transfers: Vec::new(),
         }

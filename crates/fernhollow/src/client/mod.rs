@@ -54,7 +54,7 @@ pub enum LedgerError {
     },
     /// The call ended without a reply.
     #[error(transparent)]
-    Client(#[from] ClientError),
+    Client(ClientError),
     /// The reply has no items.
     #[error(transparent)]
     Reply(#[from] ReplyError),
@@ -157,6 +157,12 @@ pub enum LedgerError {
         /// The first op that is not imported.
         op: OpNumber,
     },
+}
+
+impl From<ClientError> for LedgerError {
+    fn from(error: ClientError) -> Self {
+        Self::Client(error.into_refusable_request_error())
+    }
 }
 
 impl LedgerError {
@@ -335,6 +341,7 @@ impl LedgerClient {
     /// Uses the session of `client`, for example one from a [`vsrlog::Connector`].
     pub fn new(client: Client) -> Self {
         let client = client.with_state_machine(crate::formats::NAME);
+        client.set_deletion_filter(crate::wire::is_deletion);
         let read_coalescer = coalesced_reads::create_read_coalescer(&client);
         Self { writer: Writer::new(client.clone()), client, read_coalescer, read_replica: None }
     }

@@ -38,7 +38,7 @@ define_records! {
         skipped_count: u32,
         /// 1 if the statement descends, else 0.
         is_newest_first: u32,
-        /// Covers the other fields, whose damage would cause wrong rows or totals.
+        /// Covers the other fields, whose damage would cause wrong rows or totals, and identifies their history.
         checksum: u64,
     }
 }
@@ -104,7 +104,8 @@ impl LedgerClient {
         start_call(async move { client.read_first_page(query, max_row_count).await })
     }
 
-    /// Returns the next rows of a statement, or [`LedgerError::DamagedCursor`].
+    /// Returns the next rows of a statement, or [`LedgerError::DamagedCursor`]. It fails with
+    /// [`ClientError::RolledBack`] if a rollback of all disks has changed those rows or their totals.
     pub fn continue_statement(
         &self,
         cursor: StatementCursor,
@@ -113,13 +114,18 @@ impl LedgerClient {
         let client = self.clone();
         start_call(async move {
             check_batch_size(max_row_count)?;
-            if cursor != cursor.update_checksum() {
-                return Err(LedgerError::DamagedCursor);
-            }
+            let history_hash = cursor.decode_history_hash()?;
             // A restore may have discarded ops that the totals include.
             client.client.resolve_position(OpNumber(cursor.ops.last_op.saturating_add(1))).await?;
-            let (_, reply) = client.search_account(&cursor, cursor.ops, max_row_count).await?;
-            client.fill_page(cursor, reply, max_row_count).await
+            let ((_, reply), current_hash) = tokio::try_join!(
+                client.search_account(&cursor, cursor.ops, max_row_count),
+                client.read_history_hash(&cursor)
+            )?;
+            if history_hash.zip(current_hash).is_some_and(|(expected, actual)| expected != actual) {
+                let position = OpNumber(cursor.ops.last_op).into();
+                return Err(ClientError::RolledBack { position }.into());
+            }
+            client.fill_page(cursor, reply, max_row_count, current_hash).await
         })
     }
 
@@ -180,7 +186,31 @@ impl LedgerClient {
                 None => read_totals(op).await?,
             },
         };
-        self.fill_page(cursor, reply, max_row_count).await
+        self.fill_page(cursor, reply, max_row_count, None).await
+    }
+
+    /// Returns the hash of the account's latest transfer in the ops of `cursor`, or `None` if that is damaged. While
+    /// the hash stays the same, so do all of the account's transfers up to the last of those ops.
+    async fn read_history_hash(
+        &self,
+        cursor: &StatementCursor,
+    ) -> Result<Option<u32>, LedgerError> {
+        let search = StatementCursor { skipped_count: 0, is_newest_first: 1, ..*cursor };
+        let mut ops = cursor.ops;
+        while ops.first_op <= ops.last_op {
+            let reply = match self.search_account(&search, ops, 0).await {
+                Err(LedgerError::Client(ClientError::Call(CallError::DataDamaged))) => {
+                    return Ok(None);
+                }
+                result => result?.1,
+            };
+            check_availability(reply.available_ops, ops.first_op)?;
+            if let Some(latest) = reply.transfers.first() {
+                return Ok(Some(compute_history_hash(latest)));
+            }
+            ops = reply.remaining_ops;
+        }
+        Err(ClientError::RolledBack { position: OpNumber(cursor.ops.first_op).into() }.into())
     }
 
     /// Reads one step of the search for `row_count` rows after `cursor`, and for one more.
@@ -208,12 +238,14 @@ impl LedgerClient {
         Ok((time, reply))
     }
 
-    /// Returns the rows after `cursor`. `reply` is the first step of their search.
+    /// Returns the rows after `cursor`. `reply` is the first step of their search, and `history_hash` is that of
+    /// `cursor` if it has been read.
     async fn fill_page(
         &self,
         mut cursor: StatementCursor,
         mut reply: AccountTransfers,
         max_row_count: usize,
+        history_hash: Option<u32>,
     ) -> Result<StatementPage, LedgerError> {
         let (mut rows, first_totals, mut skipped_count) =
             (Vec::new(), cursor.totals, cursor.skipped_count as usize);
@@ -238,21 +270,40 @@ impl LedgerClient {
             reply = self.search_account(&cursor, ops, max_row_count - rows.len()).await?.1;
             check_availability(reply.available_ops, ops.first_op)?;
         };
+        let history_hash = match rows.last().filter(|_| has_more_rows) {
+            Some(row) if cursor.is_newest_first != 0 => Some(compute_history_hash(&row.exported)),
+            Some(_) if history_hash.is_none() => self.read_history_hash(&cursor).await?,
+            _ => history_hash,
+        };
         Ok(StatementPage {
             account: reply.state.account,
             opening_totals: if cursor.is_newest_first != 0 { cursor.totals } else { first_totals },
             rows,
             last_op,
-            cursor: has_more_rows.then(|| cursor.update_checksum()),
+            cursor: has_more_rows.then(|| cursor.update_checksum(history_hash)),
             first_available_op,
         })
     }
 }
 
+/// Identifies the op of `transfer`, which has another timestamp if a rollback of all disks has reused it.
+fn compute_history_hash(transfer: &ExportedTransfer) -> u32 {
+    XxHash3_128::oneshot([transfer.op.0, transfer.timestamp_ns].as_bytes()) as u32
+}
+
 impl StatementCursor {
-    fn update_checksum(self) -> Self {
-        let checksum = XxHash3_128::oneshot(Self { checksum: 0, ..self }.as_bytes()) as u64;
-        Self { checksum, ..self }
+    /// `history_hash` takes the high half of the checksum. The cursors of release 0.2.0 have none.
+    fn update_checksum(self, history_hash: Option<u32>) -> Self {
+        let high_half = u64::from(history_hash.unwrap_or(0)) << 32;
+        let hash = XxHash3_128::oneshot(Self { checksum: high_half, ..self }.as_bytes()) as u64;
+        Self { checksum: history_hash.map_or(hash, |_| high_half | hash >> 32), ..self }
+    }
+
+    fn decode_history_hash(self) -> Result<Option<u32>, LedgerError> {
+        let mut candidates = [None, Some((self.checksum >> 32) as u32)].into_iter();
+        candidates
+            .find(|&hash| self == self.update_checksum(hash))
+            .ok_or(LedgerError::DamagedCursor)
     }
 
     /// Moves past `exported`, which is the next transfer, and returns its row.

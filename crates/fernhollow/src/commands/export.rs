@@ -7,8 +7,11 @@ use std::thread::{self, JoinHandle};
 use anyhow::anyhow;
 use fernhollow::{ExportedTransfer, LedgerError, LostFields};
 use tokio::sync::oneshot;
-use vsrlog::{OpNumber, ReplicaId};
-use vsrlog_cli::{ClientArguments, exit_when_output_closes, report_outage};
+use vsrlog::{OpNumber, ReplicaId, Timestamp};
+use vsrlog_cli::{
+    ClientArguments, exit_between_batches_on_signal, exit_when_output_closes, report_outage,
+    write_whole_batch,
+};
 
 use super::output::FormatArguments;
 use super::transfer_rows::{COLUMNS, convert_to_row};
@@ -23,6 +26,9 @@ pub(crate) struct Arguments {
     /// The first op to export.
     #[arg(long, value_name = "OP", default_value_t = 1)]
     from_op: u64,
+    /// Skip the op of --from-op, which was consumed with this `timestamp_ns`. Fail if a rollback has removed it.
+    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "from_op", conflicts_with = "from_time")]
+    consumed_time: Option<u64>,
     /// Begin with the first transfer at or after this log time: RFC 3339 in UTC, such as
     /// 2027-01-31T00:00:00Z, or Unix nanoseconds.
     #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "from_op")]
@@ -46,6 +52,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    exit_between_batches_on_signal()?;
     let format = arguments.format.get_format();
     io::stdout().write_all(&format.map_or(Vec::new(), |format| format.encode_header(COLUMNS)))?;
     let (sender, receiver) = mpsc::sync_channel::<JoinHandle<Vec<u8>>>(MAX_QUEUED_BATCH_COUNT);
@@ -54,7 +61,7 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let _exit_sender = exit_sender;
         let mut batches =
             receiver.into_iter().map(|handle| handle.join().expect("formatting panicked"));
-        batches.try_for_each(|lines| io::stdout().write_all(&lines))
+        batches.try_for_each(|lines| write_whole_batch(|| io::stdout().write_all(&lines)))
     });
     let result = fetch_transfers(arguments, writer_exit, move |transfers| {
         let formatter = thread::spawn(move || {
@@ -79,8 +86,17 @@ fn fetch_transfers(
     mut writer_exit: oneshot::Receiver<()>,
     consume: impl Fn(Vec<ExportedTransfer>) -> bool,
 ) -> anyhow::Result<()> {
-    let Arguments { from_op, from_time, to_op, follow, allow_incomplete, replica, client, .. } =
-        arguments;
+    let Arguments {
+        from_op,
+        consumed_time,
+        from_time,
+        to_op,
+        follow,
+        allow_incomplete,
+        replica,
+        client,
+        ..
+    } = arguments;
     if follow {
         exit_when_output_closes();
     }
@@ -96,6 +112,9 @@ fn fetch_transfers(
             Some(timestamp_ns) => client.find_export_start(timestamp_ns).await?,
             None => OpNumber(from_op),
         });
+        if let Some(timestamp_ns) = consumed_time {
+            export = export.skip_consumed_op(Timestamp(timestamp_ns));
+        }
         if allow_incomplete {
             export = export.allow_incomplete();
         }

@@ -241,6 +241,12 @@ pub enum Write<'a> {
     StoreIndexEntries(&'a [u8]),
 }
 
+/// Returns whether `request` is a step of a deletion of history.
+pub(crate) fn is_deletion(request: &[u8]) -> bool {
+    let operations = [Operation::DeleteHistory as u8, Operation::StoreDeletionResults as u8];
+    decode_request_header(request).is_ok_and(|(header, _)| operations.contains(&header.operation))
+}
+
 impl<'a> Write<'a> {
     /// Validates and decodes the body of a log entry.
     #[inline]

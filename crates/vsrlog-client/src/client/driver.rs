@@ -71,8 +71,6 @@ struct State {
     result_senders: BTreeMap<CallId, oneshot::Sender<CallResult>>,
     /// By replica id.
     links: Vec<Link>,
-    /// By replica id, the number of its latest connection. All connections share one ascending sequence.
-    connection_numbers: [u64; MAX_REPLICA_COUNT],
     peers: PeerAddresses,
     /// The replicas that the transport dials, and what the core required when they were chosen.
     dialed: ReplicaSet,
@@ -134,7 +132,6 @@ impl Driver {
                 transport: None,
                 result_senders: BTreeMap::new(),
                 links: vec![Link::Untried; MAX_REPLICA_COUNT],
-                connection_numbers: [0; MAX_REPLICA_COUNT],
                 peers,
                 dialed: ReplicaSet::default(),
                 required: None,
@@ -241,6 +238,12 @@ impl Driver {
                 && self.lock_state().core.has_capacity(size)
     }
 
+    pub(super) fn set_deletion_filter(&self, is_deletion: fn(&[u8]) -> bool) {
+        if !self.process.is_inherited() {
+            self.lock_state().core.set_deletion_filter(is_deletion);
+        }
+    }
+
     pub(super) fn find_max_request_bytes(&self) -> Option<usize> {
         self.lock_state().core.find_max_request_bytes()
     }
@@ -262,8 +265,8 @@ impl Driver {
         self.lock_state().core.take_poll_responder(id)
     }
 
-    pub(super) fn get_connection_number(&self, replica: ReplicaId) -> u64 {
-        self.lock_state().connection_numbers[replica.to_index()]
+    pub(super) fn find_longest_connected_replica(&self) -> Option<ReplicaId> {
+        self.lock_state().core.find_longest_connected_replica()
     }
 
     /// Returns an error if every replica that could answer a call of this kind is incompatible.
@@ -370,7 +373,13 @@ impl Driver {
         let mut completions = Vec::new();
         while let Some(action) = state.core.poll_action() {
             match action {
-                ClientAction::Send(replica, message) => state.send_message(replica, message),
+                ClientAction::Send(replica, message) => {
+                    let is_close = matches!(message.payload, Payload::CloseSession(_));
+                    state.send_message(replica, message);
+                    if is_close && state.is_closed {
+                        state.send_close_query(replica);
+                    }
+                }
                 ClientAction::Complete(id, result) => {
                     completions.extend(state.result_senders.remove(&id).zip(Some(result)));
                 }
@@ -598,11 +607,7 @@ impl State {
     /// `Link::Up` stands for a new connection.
     fn set_link(&mut self, now: Instant, replica: ReplicaId, link: Link) {
         match link {
-            Link::Up => {
-                self.connection_numbers[replica.to_index()] =
-                    self.connection_numbers.into_iter().fold(0, u64::max) + 1;
-                self.core.handle_connected(now, replica);
-            }
+            Link::Up => self.core.handle_connected(now, replica),
             Link::Untried => self.core.handle_released(now, replica),
             Link::Down | Link::Incompatible(_) => self.core.handle_disconnected(now, replica),
         }
@@ -617,15 +622,9 @@ impl State {
         }
     }
 
-    /// Returns whether an answer is to be expected.
-    fn send_close_query(&self) -> bool {
-        if self.is_close_pending {
-            let (epoch, view) = Default::default();
-            let (receiver, payload) =
-                (self.core.get_entry_point(), Payload::RequestStatus(CLOSE_QUERY));
-            self.send_message(receiver, Message { epoch, view, sender: CLIENT, receiver, payload });
-        }
-        self.is_close_pending
+    fn send_close_query(&self, receiver: ReplicaId) {
+        let ((epoch, view), payload) = (Default::default(), Payload::RequestStatus(CLOSE_QUERY));
+        self.send_message(receiver, Message { epoch, view, sender: CLIENT, receiver, payload });
     }
 }
 
@@ -654,7 +653,7 @@ impl TimerTask {
                 None => signal.await,
             }
         }
-        if driver.lock_state().send_close_query() {
+        if driver.lock_state().is_close_pending {
             let delivery = driver.close_delivered_signal.notified();
             let _ = tokio::time::timeout(CLOSE_TIMEOUT, delivery).await;
         }

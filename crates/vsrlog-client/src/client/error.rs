@@ -56,8 +56,14 @@ pub enum ClientError {
     )]
     NoQuorum { primary: ReplicaId, view: View, timeout: Duration },
     /// An operator's command was accepted or got no answer, and then the call failed with `cause`.
-    #[error("{cause}; the command may have executed")]
+    #[error("{}; the command may have executed", describe_cause(cause))]
     UnknownOutcome { cause: Box<ClientError> },
+    /// The cluster dropped the reply before a retry, so it is unknown whether it executed the request or refused it.
+    #[error(
+        "the reply is no longer retained (see max_retained_reply_bytes), and may have been a refusal; the request \
+         may have executed"
+    )]
+    ReplyDropped,
     /// The primary accepted a membership change, but the cluster was in `epoch` for the whole `timeout`.
     #[error("the change was accepted, but the cluster is still in epoch {epoch} after {timeout:?}")]
     NoNewEpoch { epoch: Epoch, timeout: Duration },
@@ -109,6 +115,11 @@ pub enum ClientError {
     InvalidStatus { replica: ReplicaId, message: String },
 }
 
+/// Returns the message of one step's `error`, without its statement that the call had no effect.
+fn describe_cause(error: &ClientError) -> String {
+    error.to_string().trim_end_matches(&format!("; {}", Execution::NotExecuted)).to_owned()
+}
+
 impl ClientError {
     /// Returns whether the request took effect.
     pub fn get_execution(&self) -> Execution {
@@ -117,6 +128,7 @@ impl ClientError {
             Self::Encoding(error) => error.execution,
             Self::Inherited { execution } => *execution,
             Self::UnknownOutcome { .. }
+            | Self::ReplyDropped
             | Self::NoNewView { .. }
             | Self::NoNewEpoch { .. }
             | Self::OtherPrimary { .. } => Execution::Unknown,
@@ -136,6 +148,15 @@ impl ClientError {
         )
     }
 
+    /// Converts the error of a request whose reply can be a refusal with [`Execution::NotExecuted`].
+    #[doc(hidden)]
+    pub fn into_refusable_request_error(self) -> Self {
+        match self {
+            Self::Call(CallError::ReplyUnavailable) => Self::ReplyDropped,
+            error => error,
+        }
+    }
+
     /// Converts the error of one step into that of a call in which an earlier step may have executed.
     pub fn into_unknown_outcome(mut self) -> Self {
         if let Self::Call(
@@ -150,6 +171,30 @@ impl ClientError {
         match self.get_execution() {
             Execution::NotExecuted => Self::UnknownOutcome { cause: Box::new(self) },
             Execution::Unknown | Execution::Executed => self,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vsrlog_core::types::ClientRole;
+
+    use super::*;
+
+    #[test]
+    fn error_of_a_later_step_does_not_deny_the_effect() {
+        let errors: [ClientError; 4] = [
+            CallError::QueueFull { limit: 1 }.into(),
+            CallError::NotPermitted { required: ClientRole::Operator }.into(),
+            CallError::RequestTooLarge { size: 2, limit: 1 }.into(),
+            ClientError::Fenced,
+        ];
+        for error in errors {
+            let message = error.into_unknown_outcome().to_string();
+            assert!(
+                message.ends_with("may have executed") && !message.contains("no effect"),
+                "{message}"
+            );
         }
     }
 }

@@ -8,13 +8,13 @@ use vsrlog_core::client::Reply;
 use vsrlog_core::types::{OpNumber, ReplicaId};
 
 use super::poller::{PollTarget, Poller, TimeLimit};
-use super::{Client, ClientError};
+use super::{Client, ClientError, RollbackCheck};
 
 /// A read that [`Client::start_long_poll`] has started.
 #[must_use = "dropping a long poll cancels it"]
 pub struct LongPoll {
-    poller: Poller,
-    poll_target: PollTarget,
+    pub(super) poller: Poller,
+    pub(super) poll_target: PollTarget,
 }
 
 impl LongPoll {
@@ -24,10 +24,14 @@ impl LongPoll {
         poll_fn(|context| self.poller.poll_reply(context, &self.poll_target)).await
     }
 
-    /// Returns the argument of [`RollbackCheck::accept_reply`](super::RollbackCheck::accept_reply) for that reply.
+    /// Like [`LongPoll::receive_reply`], for a read from the request position of `check`. Returns `None` if the stream
+    /// must start a new read, because that position has changed.
     #[doc(hidden)]
-    pub fn get_connection_number(&self) -> u64 {
-        self.poller.get_connection_number()
+    pub async fn receive_checked_reply(
+        &mut self,
+        check: &mut RollbackCheck,
+    ) -> Result<Option<Reply>, ClientError> {
+        poll_fn(|context| check.poll_reply(context, &mut self.poller, &self.poll_target)).await
     }
 }
 

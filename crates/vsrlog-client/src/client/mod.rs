@@ -109,6 +109,13 @@ impl Client {
         Self { state_machine: Some(StateMachineName::new(name)), ..self.clone() }
     }
 
+    /// Tells this client and its clones which requests
+    /// [free space](vsrlog_core::state_machine::StateMachine::frees_space). While full disks refuse the requests before
+    /// such a deletion, those fail as at their timeout, so that the deletion can proceed.
+    pub fn set_deletion_filter(&self, is_deletion: fn(&[u8]) -> bool) {
+        self.owner.driver.set_deletion_filter(is_deletion);
+    }
+
     /// Submits a request, without waiting for the returned future to be polled. Requests execute at
     /// most once, in the order of the calls to this method.
     ///

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::task::JoinHandle;
 use vsrlog_core::client::{
-    CallError, Execution, PollKind, PollRequest, PollResponder, ReadTarget, Reply,
+    CallError, Execution, PollKind, PollRequest, PollResponder, PollStatus, ReadTarget, Reply,
 };
 use vsrlog_core::types::{Instant, OpNumber, ReplicaId};
 
@@ -45,6 +45,8 @@ struct PendingPoll {
     request: PollRequest,
     /// `None` after the client has refused it for lack of capacity.
     call: Option<Call>,
+    /// The result of the last check of the wait.
+    status: Option<PollStatus>,
 }
 
 pub(super) struct Poller {
@@ -86,10 +88,19 @@ impl Poller {
         &self.client
     }
 
-    /// Returns the number of the connection that delivered the last reply, or of a later one to the same replica.
-    pub(super) fn get_connection_number(&self) -> u64 {
+    /// Returns the sender of the reply that the last poll has ended with.
+    pub(super) fn find_responder(&self) -> Option<PollResponder> {
         self.last_responder
-            .map_or(0, |responder| self.get_driver().get_connection_number(responder.replica))
+    }
+
+    /// Returns the last known state of the pending poll.
+    pub(super) fn find_status(&self) -> Option<PollStatus> {
+        self.pending_poll.as_ref()?.status
+    }
+
+    /// Cancels the pending poll, so that the next one may have another target.
+    pub(super) fn cancel_poll(&mut self) {
+        (self.pending_poll, self.wait_start_time, self.refresh) = (None, None, None);
     }
 
     /// Returns the time for which the last reply was in transit, if its sender has reported its progress.
@@ -125,7 +136,7 @@ impl Poller {
             timeout: self.client.timeout,
         };
         let call = Some(self.client.start_call(CallKind::Poll(request), bytes));
-        self.pending_poll = Some(PendingPoll { request, call });
+        self.pending_poll = Some(PendingPoll { request, call, status: None });
     }
 
     /// Polls for the reply to `poll_target`, which must stay the same until the result is other than a timeout.
@@ -191,15 +202,14 @@ impl Poller {
 
     /// Fails if the wait is over. Otherwise it returns when to check again, or `None` if a new poll must start.
     fn check_wait(&mut self) -> Result<Option<Instant>, ClientError> {
-        let PendingPoll { request, call } =
-            self.pending_poll.as_ref().expect("start_poll has set pending_poll");
-        if let Some(error) = self.get_driver().find_incompatibility(CallKind::Poll(*request)) {
+        let (now, driver) = (self.read_clock(), &self.client.owner.driver);
+        let poll = self.pending_poll.as_mut().expect("start_poll has set pending_poll");
+        if let Some(error) = driver.find_incompatibility(CallKind::Poll(poll.request)) {
             return Err(error);
         }
-        let (now, id) = (self.read_clock(), call.as_ref().and_then(Call::find_id));
-        let status =
-            self.get_driver().get_poll_status(id, *request, self.wait_start_time.unwrap_or(now));
-        self.wait_start_time = Some(status.wait_start_time);
+        let id = poll.call.as_ref().and_then(Call::find_id);
+        let status = driver.get_poll_status(id, poll.request, self.wait_start_time.unwrap_or(now));
+        (self.wait_start_time, poll.status) = (Some(status.wait_start_time), Some(status));
         let mut deadline = status.deadline;
         if let Some((earlier_op, refresh_deadline)) =
             self.refresh.filter(|_| !status.has_progress())

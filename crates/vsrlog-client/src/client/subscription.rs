@@ -86,6 +86,8 @@ pub(crate) struct Source {
     pub(crate) decode_reply: fn(Reply, &mut Vec<Record>) -> Result<Position, ClientError>,
     /// Whether a position stays valid when only ops without records are trimmed after it.
     pub(crate) skips_trimmed_ops: bool,
+    /// Whether a fetch may need the archive.
+    pub(crate) has_archived_records: bool,
 }
 
 impl Source {
@@ -93,6 +95,7 @@ impl Source {
         create_poll_target: |position, _| PollTarget::Entries { first_op: position.op },
         decode_reply: decode_requests,
         skips_trimmed_ops: false,
+        has_archived_records: false,
     };
 }
 
@@ -125,10 +128,9 @@ fn decode_requests(reply: Reply, records: &mut Vec<Record>) -> Result<Position, 
 pub struct Subscription {
     poller: Poller,
     source: Source,
-    /// The position after the buffered records.
-    fetch_position: Position,
     /// The position after the returned records, which a restore keeps if it keeps those.
     consumed_position: Position,
+    /// Has the position after the buffered records.
     rollback_check: RollbackCheck,
     buffer: VecDeque<Record>,
     fetch_size: FetchSize,
@@ -138,12 +140,17 @@ pub struct Subscription {
 
 impl Subscription {
     pub(crate) fn new(client: Client, source: Source, from: Position) -> Self {
+        let from = from.max(OpNumber(1).into());
+        let check = RollbackCheck::new(from);
         Self {
             poller: Poller::new(client, None, TimeLimit::Silence),
             source,
-            fetch_position: from.max(OpNumber(1).into()),
-            consumed_position: from.max(OpNumber(1).into()),
-            rollback_check: RollbackCheck::new(from.max(OpNumber(1).into())),
+            consumed_position: from,
+            rollback_check: if source.has_archived_records {
+                check.with_archived_items()
+            } else {
+                check
+            },
             buffer: VecDeque::new(),
             fetch_size: FetchSize::default(),
             wait_start_time: None,
@@ -158,18 +165,17 @@ impl Subscription {
 
     /// Skips the record at this new subscription's position, which the caller has consumed with `timestamp`.
     ///
-    /// If the log has another record there, or none, each call fails with [`ClientError::RolledBack`]
-    /// once the log has reached that op. That detects a rollback of all disks, after which ops are used again. A
-    /// trimmed record is not compared.
+    /// If the log has another record there, or none, each call fails with [`ClientError::RolledBack`]. That detects a
+    /// rollback of all disks, after which ops are used again. A trimmed record is not compared.
     ///
     /// # Panics
     ///
     /// If the subscription has already fetched records.
-    pub fn skip_consumed_record(self, timestamp: Timestamp) -> Self {
-        assert!(self.buffer.is_empty(), "the subscription has already fetched records");
-        let rollback_check = RollbackCheck::from_consumed_item(self.fetch_position, timestamp);
-        let position = self.fetch_position.to_next();
-        Self { fetch_position: position, consumed_position: position, rollback_check, ..self }
+    pub fn skip_consumed_record(mut self, timestamp: Timestamp) -> Self {
+        self.poller.cancel_poll();
+        // An op has at most one request.
+        self.rollback_check.skip_consumed_item(timestamp, !self.source.skips_trimmed_ops);
+        Self { consumed_position: self.rollback_check.get_covered_position(), ..self }
     }
 
     /// Returns the position from which a new subscription would return the same records.
@@ -177,7 +183,12 @@ impl Subscription {
         if self.source.skips_trimmed_ops {
             return self.consumed_position;
         }
-        self.buffer.front().map_or(self.fetch_position, |record| record.position)
+        self.get_next_position()
+    }
+
+    fn get_next_position(&self) -> Position {
+        let fetch_position = self.rollback_check.get_covered_position();
+        self.buffer.front().map_or(fetch_position, |record| record.position)
     }
 
     /// Waits for the next record.
@@ -188,7 +199,7 @@ impl Subscription {
     /// Waits for the next record, and returns it with all that were fetched together with it. The batch ends with
     /// the last record of an op.
     pub async fn next_batch(&mut self) -> Result<Vec<Record>, ClientError> {
-        while self.buffer.is_empty() || self.fetch_position.index > 0 {
+        while self.buffer.is_empty() || self.rollback_check.get_covered_position().index > 0 {
             poll_fn(|context| self.poll_fetch(context)).await?;
         }
         Ok(self.take_buffer())
@@ -219,48 +230,35 @@ impl Subscription {
 
     /// `op` is that of the last returned record.
     fn update_consumed_position(&mut self, op: OpNumber) {
-        let next_position =
-            self.buffer.front().map_or(self.fetch_position, |record| record.position);
-        self.consumed_position = next_position.min((op + 1).into());
+        self.consumed_position = self.get_next_position().min((op + 1).into());
     }
 
     /// Is ready after one reply, whose new records it appends to the buffer.
     fn poll_fetch(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ClientError>> {
         let Source { create_poll_target, decode_reply, .. } = self.source;
-        let (check, next_position) = (&mut self.rollback_check, self.fetch_position);
-        let position = check.get_request_position(next_position);
+        let check = &mut self.rollback_check;
+        let position = check.get_request_position();
         let poll_target = create_poll_target(position, self.fetch_size.get_max_bytes());
         let wait_start_time = *self.wait_start_time.get_or_insert_with(Instant::now);
-        let reply = ready!(self.poller.poll_reply(context, &poll_target));
-        if let Ok(Reply { body, .. }) = &reply {
-            // A smaller fetch would not shorten the replica's part of the wait, such as a read of the archive.
-            let transfer_duration = self.poller.get_transfer_duration().unwrap_or(Duration::MAX);
-            self.fetch_size
-                .record_reply(body.len(), wait_start_time.elapsed().min(transfer_duration));
-            self.wait_start_time = None;
-            if !check.accept_reply(next_position, self.poller.get_connection_number()) {
-                return Poll::Ready(Ok(()));
-            }
-        }
+        let reply = ready!(check.poll_reply(context, &mut self.poller, &poll_target))?;
+        self.wait_start_time = None;
+        let Some(reply) = reply else { return Poll::Ready(Ok(())) };
+        // A smaller fetch would not shorten the replica's part of the wait, such as a read of the archive.
+        let transfer_duration = self.poller.get_transfer_duration().unwrap_or(Duration::MAX);
+        self.fetch_size
+            .record_reply(reply.body.len(), wait_start_time.elapsed().min(transfer_duration));
         let mut records = Vec::new();
-        let end = match reply.and_then(|reply| decode_reply(reply, &mut records)) {
+        let end = match decode_reply(reply, &mut records) {
             Ok(end) => end,
-            Err(error) if check.ignore_error(next_position, &error) => return Poll::Ready(Ok(())),
-            Err(error) => position.skip_gap(error)?,
+            Err(error) => return Poll::Ready(check.skip_unreadable_items(error)),
         };
-        let items = records.iter().map(|record| (record.position, record.timestamp));
-        check.compare_items(next_position, items, end)?;
-        self.fetch_position = next_position.max(end);
-        records.drain(..records.partition_point(|record| record.position < next_position));
-        if let Some(record) = records.last() {
-            check.record_item(record.position, record.timestamp);
-        }
+        check.accept_items(&mut records, |record| (record.position, record.timestamp), end)?;
         if self.buffer.is_empty() {
             self.buffer = records.into();
         } else {
             self.buffer.extend(records);
         }
-        let position = check.get_request_position(self.fetch_position);
+        let position = check.get_request_position();
         self.poller.start_poll(&create_poll_target(position, self.fetch_size.get_max_bytes()));
         Poll::Ready(Ok(()))
     }

@@ -78,10 +78,9 @@ pub(super) fn encode_query(from: Position, prefix: &[u8], omits_values: bool) ->
 pub struct Watch {
     client: Client,
     prefix: Bytes,
-    /// The position after the buffered events.
-    fetch_position: Position,
     /// The first op after the ops that a restore or a formation has skipped, if the watch starts there.
     gap_end_op: Option<OpNumber>,
+    /// Has the position after the buffered events.
     rollback_check: RollbackCheck,
     buffer: VecDeque<Event>,
     poll: Option<LongPoll>,
@@ -97,7 +96,6 @@ impl Client {
         Watch {
             client: self.clone(),
             prefix: Bytes::copy_from_slice(prefix.as_ref()),
-            fetch_position: from,
             gap_end_op: None,
             rollback_check: RollbackCheck::new(from),
             buffer: VecDeque::new(),
@@ -116,60 +114,67 @@ impl Watch {
             }
             self.client.owner.driver.process.check_process(Execution::NotExecuted)?;
             if let Some(idle_watch) = &mut self.idle_watch {
-                self.fetch_position = self.fetch_position.max(idle_watch.wait_for_position().await);
+                let (position, may_be_rolled_back) = idle_watch.wait_for_position().await;
+                self.rollback_check.skip_positions_before(position);
+                if may_be_rolled_back {
+                    self.rollback_check.rewind_stream();
+                }
                 self.idle_watch = None;
             }
             self.fetch_events().await?;
         }
     }
 
+    /// Skips the event at this new watch's position, which the caller has consumed with `timestamp`. It detects a rollback
+    /// of all disks as [`Subscription::skip_consumed_record`](super::Subscription::skip_consumed_record) does.
+    ///
+    /// # Panics
+    ///
+    /// If the watch has already fetched events.
+    pub fn skip_consumed_event(mut self, timestamp: Timestamp) -> Self {
+        self.rollback_check.skip_consumed_item(timestamp, false);
+        Self { poll: None, idle_watch: None, ..self }
+    }
+
     /// Returns the position from which a new watch would return the same events.
     pub fn get_position(&self) -> Position {
         let idle_position = self.idle_watch.as_ref().and_then(IdleWatch::find_position);
-        let next_position = self.fetch_position.max(idle_position.unwrap_or_default());
+        let next_position =
+            self.rollback_check.get_covered_position().max(idle_position.unwrap_or_default());
         self.buffer.front().map_or(next_position, |event| event.position)
     }
 
     async fn fetch_events(&mut self) -> Result<(), ClientError> {
-        let (check, next_position) = (&mut self.rollback_check, self.fetch_position);
-        let from = check.get_request_position(next_position);
+        let check = &mut self.rollback_check;
+        let from = check.get_request_position();
         // The replica answers at once, also if the op of `from` does not exist yet.
-        let follows_op = from.index == 0 && self.gap_end_op != Some(from.op);
+        let follows_op =
+            from.index == 0 && self.gap_end_op != Some(from.op) && !check.is_comparing();
         let min_op = if follows_op { from.op - 1 } else { from.op };
         let poll = (self.poll).get_or_insert_with(|| {
             self.client.start_long_poll(None, min_op, encode_query(from, &self.prefix, false))
         });
-        let reply = poll.receive_reply().await;
-        let connection_number = poll.get_connection_number();
-        self.poll = None;
+        let result = poll.receive_checked_reply(check).await;
+        // The answer may still be arriving.
+        if !matches!(result, Err(ClientError::Call(CallError::Timeout { .. }))) {
+            self.poll = None;
+        }
         if follows_op
-            && let Err(ClientError::Call(CallError::LostHistory { next_op, .. })) = reply
+            && let Err(ClientError::Call(CallError::LostHistory { next_op, .. })) = result
             && next_op == from.op
         {
             self.gap_end_op = Some(next_op);
             return Ok(());
         }
-        if reply.is_ok() && !check.accept_reply(next_position, connection_number) {
-            return Ok(());
-        }
-        let EventBatch { mut events, end, is_complete } =
-            match reply.and_then(EventBatch::decode_reply) {
-                Err(error) if check.ignore_error(next_position, &error) => return Ok(()),
-                batch => batch?,
-            };
-        check.compare_items(
-            next_position,
-            events.iter().map(|event| (event.position, event.timestamp)),
-            end,
-        )?;
-        events.retain(|event| event.position >= next_position);
-        if let Some(event) = events.last() {
-            check.record_item(event.position, event.timestamp);
-        }
-        (self.fetch_position, self.buffer) = (next_position.max(end), events.into());
-        if is_complete {
-            self.idle_watch =
-                Some(IdleWatch::register(&self.client, self.prefix.clone(), self.fetch_position));
+        let Some(reply) = result? else { return Ok(()) };
+        let EventBatch { mut events, end, is_complete } = match EventBatch::decode_reply(reply) {
+            Ok(batch) => batch,
+            Err(error) => return check.skip_unreadable_items(error),
+        };
+        check.accept_items(&mut events, |event| (event.position, event.timestamp), end)?;
+        self.buffer = events.into();
+        if is_complete && !check.is_comparing() {
+            self.idle_watch = Some(IdleWatch::register(&self.client, self.prefix.clone(), check));
         }
         Ok(())
     }

@@ -20,7 +20,7 @@ pub use self::offsets::OffsetError;
 pub use self::writer::LogWriter;
 use super::format::{
     Frame, MAX_APPEND_BYTES, Query, Request, Response, decode_message, encode_message, encode_size,
-    take_record,
+    is_deletion, take_record,
 };
 use super::{LogBounds, Retention};
 use crate::client::{
@@ -38,6 +38,7 @@ const RECORDS: Source = Source {
     },
     decode_reply: decode_records,
     skips_trimmed_ops: true,
+    has_archived_records: true,
 };
 
 /// A session with a cluster that runs a `PlainLog`. Clones share the session.
@@ -61,6 +62,7 @@ impl LogClient {
     /// Uses the session of `client`.
     pub fn new(client: Client) -> Self {
         let client = client.with_state_machine(super::NAME);
+        client.set_deletion_filter(is_deletion);
         let max_request_bytes = APPEND_HEADER.len() + MAX_APPEND_BYTES;
         let coalescer =
             Coalescer::with_limits(client.clone(), u32::MAX as usize, max_request_bytes, None);
@@ -199,7 +201,10 @@ impl LogClient {
         request: Request,
     ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
         let call = self.coalescer.submit(&encode_message(&request, &[]), 0, &[]);
-        async { decode_success(&call.await?.body).map(drop) }
+        async {
+            let reply = call.await.map_err(ClientError::into_refusable_request_error)?;
+            decode_success(&reply.body).map(drop)
+        }
     }
 }
 
@@ -224,10 +229,12 @@ impl Future for Append {
     type Output = Result<Position, ClientError>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let mut result = ready!(Pin::new(&mut self.call).poll(context)).and_then(|reply| {
-            decode_success(&reply.body)?;
-            Ok(Position { op: reply.op, index: reply.first_index as u32 })
-        });
+        let result = ready!(Pin::new(&mut self.call).poll(context));
+        let mut result =
+            result.map_err(ClientError::into_refusable_request_error).and_then(|reply| {
+                decode_success(&reply.body)?;
+                Ok(Position { op: reply.op, index: reply.first_index as u32 })
+            });
         if let (Err(ClientError::PositionMismatch { last }), Some(last_index)) =
             (&mut result, &self.last_index)
         {

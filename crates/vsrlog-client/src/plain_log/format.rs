@@ -221,3 +221,17 @@ impl<'a> Frame<'a> {
         Some(Self { op: OpNumber(op), timestamp: Timestamp(timestamp), records })
     }
 }
+
+/// Returns whether `request` can remove records.
+pub fn is_deletion(request: &[u8]) -> bool {
+    matches!(
+        decode_message(request),
+        Some((
+            Request::Trim { .. }
+                | Request::CheckedTrim { .. }
+                | Request::SetRetention(_)
+                | Request::UpdateRetention(_),
+            []
+        ))
+    )
+}

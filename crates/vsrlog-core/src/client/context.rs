@@ -42,18 +42,23 @@ impl Call {
 pub(super) struct Context {
     pub(super) now: Instant,
     pub(super) config: ClientConfig,
+    pub(super) is_deletion: fn(&[u8]) -> bool,
     pub(super) rng: fastrand::Rng,
     pub(super) router: Router,
     pub(super) poll_router: PollRouter,
     /// The sender of each poll's reply, until the driver takes it.
     pub(super) poll_responders: BTreeMap<CallId, PollResponder>,
-    /// The highest op of a reply to any call.
+    /// The highest op of a reply to any call since the latest connection, which may follow a rollback of all disks.
     pub(super) committed_op: OpNumber,
     pub(super) actions: VecDeque<ClientAction>,
     pub(super) pending_count: usize,
     /// By replica: when it last reported unacknowledged answers.
     pub(super) transit_report_times: [Option<Instant>; MAX_REPLICA_COUNT],
     pub(super) silence: SilenceTracker,
+    /// By replica: the number of its latest connection. All connections share one ascending sequence.
+    connection_numbers: [u64; MAX_REPLICA_COUNT],
+    /// The number of the latest connection to any replica.
+    pub(super) last_connection_number: u64,
     /// By [`Budget`].
     pending_bytes: [usize; 3],
     random: RandomSource,
@@ -70,6 +75,7 @@ impl Context {
         Self {
             now: Instant(0),
             config,
+            is_deletion: |_| false,
             router: Router::new(membership, topology, rng.fork()),
             poll_router: PollRouter::default(),
             poll_responders: BTreeMap::new(),
@@ -79,6 +85,8 @@ impl Context {
             pending_count: 0,
             transit_report_times: [None; MAX_REPLICA_COUNT],
             silence: SilenceTracker::default(),
+            connection_numbers: [0; MAX_REPLICA_COUNT],
+            last_connection_number: 0,
             pending_bytes: [0; 3],
             random,
         }
@@ -123,6 +131,17 @@ impl Context {
     pub(super) fn finish_call(&mut self, call: &Call, result: Result<Reply, CallError>) {
         self.release_call(call);
         self.report_result(call.id, result);
+    }
+
+    pub(super) fn record_connection(&mut self, replica: ReplicaId) {
+        self.last_connection_number += 1;
+        self.committed_op = OpNumber(0);
+        self.connection_numbers[replica.to_index()] = self.last_connection_number;
+    }
+
+    /// Returns the number of the latest connection to `replica`, or zero.
+    pub(super) fn get_connection_number(&self, replica: ReplicaId) -> u64 {
+        self.connection_numbers.get(replica.to_index()).copied().unwrap_or(0)
     }
 
     pub(super) fn is_entry_point_connected(&self) -> bool {

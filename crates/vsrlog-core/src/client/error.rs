@@ -44,7 +44,7 @@ pub enum CallError {
     #[error("the client is closed; {execution}")]
     Closed { execution: Execution },
     /// The request or query has `size` bytes, above `limit`.
-    #[error("the call has {size} bytes, above the limit of {limit} bytes; it had no effect")]
+    #[error("the call has {size} bytes, above the limit of {limit} bytes; the call had no effect")]
     RequestTooLarge { size: usize, limit: usize },
     /// Incomplete calls hold `limit` bytes. Wait for some of them.
     #[error("incomplete calls have reached max_pending_bytes = {limit}; the call had no effect")]
@@ -54,7 +54,7 @@ pub enum CallError {
     UnknownReplica { replica: ReplicaId, epoch: Epoch },
     /// The client's certificate has a lower role than `required`.
     #[error(
-        "the call is not permitted: it needs a certificate with the {required} role; it had no effect"
+        "the call is not permitted: it needs a certificate with the {required} role; the call had no effect"
     )]
     NotPermitted { required: ClientRole },
     /// The session ended while the request was in flight. Later calls use a new one.
@@ -70,7 +70,8 @@ pub enum CallError {
          may have executed"
     )]
     LimitsChanged,
-    /// The request executed, but its reply exceeded 8 MiB or was dropped before a retry.
+    /// The state machine has replied, but the reply exceeded 8 MiB or was dropped before a retry. It may have been that
+    /// state machine's way to refuse the request.
     #[error("the request executed, but its reply was too large or is no longer retained")]
     ReplyUnavailable,
     /// The query exceeds the request size limit, or its result 8 MiB.

@@ -189,6 +189,12 @@ impl Client {
         Ok(id)
     }
 
+    /// Sets the function that recognizes a deletion. While full disks refuse the requests before one, those fail, and
+    /// the deletion is sent in a new session.
+    pub fn set_deletion_filter(&mut self, is_deletion: fn(&[u8]) -> bool) {
+        self.context.is_deletion = is_deletion;
+    }
+
     /// Starts a call that only counts `request` against `max_pending_bytes`, until it fails or is cancelled.
     pub fn reserve_capacity(
         &mut self,
@@ -251,6 +257,13 @@ impl Client {
         self.context.poll_responders.remove(&id)
     }
 
+    /// Returns the connected member with the oldest connection.
+    pub fn find_longest_connected_replica(&self) -> Option<ReplicaId> {
+        let members = self.get_membership().iter_replicas();
+        let connected = members.filter(|&replica| self.context.router.is_connected(replica));
+        connected.min_by_key(|&replica| self.context.get_connection_number(replica))
+    }
+
     /// Asks `replica` for its status. The body of the reply is JSON.
     pub fn query_status(
         &mut self,
@@ -299,7 +312,8 @@ impl Client {
         }
     }
 
-    /// Completes all calls with [`CallError::Closed`] and ends the session.
+    /// Completes all calls with [`CallError::Closed`] and ends the session. On a new connection, `CloseSession` follows
+    /// only after the answer to a `Register`.
     pub fn close(&mut self, now: Instant) {
         self.context.now = now;
         self.is_closed = true;
@@ -398,7 +412,8 @@ impl Client {
         let to_reply = |op, body: Body| Ok(Reply { op, body: body.get_bytes().clone() });
         match message.payload {
             Payload::Registered(registered) => {
-                self.requests.handle_registered(context, &registered, self.is_closed);
+                let source = (message.sender, message.view);
+                self.requests.handle_registered(context, &registered, source, self.is_closed);
             }
             Payload::Reply(reply, body) => {
                 self.requests.handle_reply(context, &reply, body.get_bytes().clone());
@@ -497,6 +512,7 @@ impl Client {
     /// Handles a new connection to `replica`. Whatever was sent on an earlier one may be lost.
     pub fn handle_connected(&mut self, now: Instant, replica: ReplicaId) {
         self.context.now = now;
+        self.context.record_connection(replica);
         self.context.router.handle_connection(replica, true);
         self.context.poll_router.set_unreachable(replica, false);
         if replica == self.entry_point && replica == self.context.router.get_entry_point() {

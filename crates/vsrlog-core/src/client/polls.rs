@@ -66,6 +66,8 @@ pub struct PollStatus {
     pub last_rejection: Option<RejectionReason>,
     /// The lowest first op of the replicas that have trimmed the op, unless another one reports progress.
     pub first_retained_op: Option<OpNumber>,
+    /// The highest number of a connection that has reported that the op is not reached, or zero.
+    pub idle_connection_number: u64,
 }
 
 impl PollStatus {
@@ -83,6 +85,10 @@ impl PollStatus {
 pub struct PollResponder {
     /// Its id.
     pub replica: ReplicaId,
+    /// The number of the connection that delivered the reply. A later connection, to any replica, has a higher one.
+    pub connection_number: u64,
+    /// The number of the latest connection before the poll's first attempt.
+    pub start_connection_number: u64,
     /// The time from its last report on the poll to the reply, which therefore excludes the time that it took to
     /// compute the reply. It reports a running job repeatedly, and a large reply just before sending it.
     pub transfer_duration: Option<Duration>,
@@ -107,6 +113,8 @@ pub(super) struct PollState {
     idle_time: Instant,
     /// Replicas trim separately. These have trimmed the op, and had this first op.
     first_retained_ops: BTreeMap<ReplicaId, OpNumber>,
+    start_connection_number: u64,
+    idle_connection_number: u64,
 }
 
 impl Query {
@@ -238,6 +246,8 @@ impl Query {
         if reason != RejectionReason::OpNotReached {
             return self.fail_attempt(context, replica);
         }
+        self.poll.idle_connection_number =
+            self.poll.idle_connection_number.max(context.get_connection_number(replica));
         if request.op <= context.committed_op {
             context.poll_router.record_failure(replica, POLL_DURATION, now);
         } else if request.is_subscription && self.poll.first_retained_ops.is_empty() {
@@ -279,7 +289,12 @@ impl Query {
             .is_some_and(|attempt| context.now - attempt.start_time >= MIN_ATTEMPT_TIMEOUT);
         context.poll_router.record_reply(is_overdue && self.receiver != Some(sender));
         let transfer_duration = self.reports.get(&sender).map(|&(_, time)| context.now - time);
-        let responder = PollResponder { replica: sender, transfer_duration };
+        let responder = PollResponder {
+            replica: sender,
+            connection_number: context.get_connection_number(sender),
+            start_connection_number: self.poll.start_connection_number,
+            transfer_duration,
+        };
         context.poll_responders.insert(self.call.id, responder);
     }
 
@@ -291,6 +306,10 @@ impl Query {
 }
 
 impl PollState {
+    pub(super) fn new(context: &Context) -> Self {
+        Self { start_connection_number: context.last_connection_number, ..Self::default() }
+    }
+
     /// Returns the state of a wait that began at `start_time`. A replica reports `progress`.
     pub(super) fn compute_status(
         &self,
@@ -324,6 +343,7 @@ impl PollState {
                 .copied()
                 .min()
                 .filter(|_| progress.is_none()),
+            idle_connection_number: self.idle_connection_number,
         }
     }
 }

@@ -529,7 +529,7 @@ impl QueryQueue {
                 retry_count: 0,
                 may_have_executed: false,
                 is_suspended: false,
-                poll: PollState::default(),
+                poll: PollState::new(context),
             };
             query.send_attempt(context, self.target);
             self.earliest_retry_time =

@@ -20,6 +20,11 @@
 //!
 //! An answer counts only if it names the checksum of this client's request. Otherwise a clone of the
 //! client has used that number, and the session is given up.
+//!
+//! A session's id is an op, which another client's session can get after a rollback of all disks. Such a rollback
+//! restarts every replica, so it ends all connections. The client therefore names its session only on a *confirmed*
+//! connection: one that is no newer than a connection or a message with an answer for that session. It confirms
+//! any other by repeating its registration, which the primary answers with the session of that nonce.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -36,7 +41,9 @@ use crate::message::{
     ReplyUnavailable, Request, RequestCopy,
 };
 use crate::session::RequestChain;
-use crate::types::{ClientRole, Instant, RegistrationNonce, RequestNumber, SessionId};
+use crate::types::{
+    ClientRole, Instant, RegistrationNonce, ReplicaId, RequestNumber, SessionId, View,
+};
 
 /// How long transfers in progress may postpone the retry timeout of one request at its first entry point.
 const INITIAL_RETRY_POSTPONEMENT: Duration = Duration::from_secs(8);
@@ -65,6 +72,8 @@ struct NumberedRequest {
     is_reported: bool,
     /// The time of the first transmission.
     numbered_at: Instant,
+    /// The number of the latest connection at that time.
+    last_connection_number: u64,
     transmission_count: u32,
 }
 
@@ -90,6 +99,8 @@ struct PartialRetry {
 #[derive(Clone, Debug, Default)]
 pub(super) struct RequestPipeline {
     session: Session,
+    /// The connections up to this number are confirmed. During a registration, its answer will confirm them.
+    confirmed_connection_number: u64,
     /// The primary counts the session's idle time from no earlier than this: the latest first transmission
     /// of an answered message. The answer itself may have waited for a paused process.
     last_use_time: Instant,
@@ -172,8 +183,14 @@ impl RequestPipeline {
     }
 
     pub(super) fn close(&mut self, context: &mut Context) {
-        if self.get_session().is_some() {
+        if let Session::Active { registered: Registered { nonce, .. }, .. } = self.session {
+            let is_confirmed = self.is_entry_point_confirmed(context);
             self.end_session(context, CallError::Closed { execution: Execution::Unknown });
+            if !is_confirmed {
+                self.session = Session::Registering(nonce);
+                let register = Register { nonce, previous_session: SessionId(0) };
+                context.send_to_entry_point(Payload::Register(register));
+            }
         }
         for call in self.waiting.drain(..) {
             let execution = Execution::NotExecuted;
@@ -269,8 +286,10 @@ impl RequestPipeline {
         &mut self,
         context: &mut Context,
         registered: &Registered,
+        (sender, view): (ReplicaId, View),
         is_closed: bool,
     ) {
+        let connection_number = context.get_connection_number(sender);
         match self.session {
             Session::Registering(nonce) if nonce == registered.nonce && !is_closed => {
                 self.session =
@@ -280,8 +299,19 @@ impl RequestPipeline {
                     self.last_use_time = context.now;
                 }
                 self.max_request_bytes = Some(registered.max_request_bytes as usize);
-                self.resume_time = None;
-                self.record_progress();
+                self.confirm_session(context, connection_number, view);
+            }
+            Session::Active { registered: ref mut current, .. }
+                if current.nonce == registered.nonce
+                    && connection_number > self.confirmed_connection_number =>
+            {
+                let previous_id = std::mem::replace(&mut current.session, registered.session);
+                if previous_id == registered.session {
+                    return self.confirm_session(context, connection_number, view);
+                }
+                // The session no longer exists, and the one that the repetition has created must end instead.
+                self.confirmed_connection_number = connection_number;
+                self.end_session(context, CallError::SessionExpired);
                 self.send_requests(context);
             }
             // A repeated registration outlived its session and created another one. Using it
@@ -295,6 +325,19 @@ impl RequestPipeline {
             }
             _ => {}
         }
+    }
+
+    fn confirm_session(&mut self, context: &mut Context, connection_number: u64, view: View) {
+        self.confirmed_connection_number = self.confirmed_connection_number.max(connection_number);
+        context.router.record_session_view(view);
+        self.resume_time = None;
+        self.record_progress();
+        self.send_requests(context);
+    }
+
+    fn is_entry_point_confirmed(&self, context: &Context) -> bool {
+        context.get_connection_number(context.router.get_entry_point())
+            <= self.confirmed_connection_number
     }
 
     pub(super) fn handle_reply(
@@ -351,6 +394,8 @@ impl RequestPipeline {
         }
         request.report_result(context, result);
         self.last_use_time = self.last_use_time.max(request.numbered_at);
+        self.confirmed_connection_number =
+            self.confirmed_connection_number.max(request.last_connection_number);
         let size = call.get_message_size();
         if index < self.send_index {
             self.window.record_answer(context.now, size);
@@ -372,7 +417,7 @@ impl RequestPipeline {
         let Rejection { reason, session, id } = *rejection;
         let number = RequestNumber(id);
         let index = self.find_unanswered(session, number);
-        let is_registering = matches!(self.session, Session::Registering(_));
+        let is_registering = self.find_registration(context).is_some();
         match (reason, index) {
             (RejectionReason::SessionExpired, _) if self.get_session() == Some(session) => {
                 self.end_session(context, CallError::SessionExpired);
@@ -389,9 +434,13 @@ impl RequestPipeline {
                 | RejectionReason::DataUnavailable,
                 Some(index),
             ) => {
+                let is_blocking = reason == RejectionReason::DiskFull && self.resume_time.is_none();
                 self.rewind_to(index);
                 self.window.record_rejection();
                 self.start_backoff(context, reason);
+                if is_blocking && index == 0 {
+                    self.unblock_deletion(context);
+                }
             }
             (RejectionReason::Lost, Some(index)) => {
                 // A resent request is lost again if its predecessor never reached the entry point. No
@@ -405,6 +454,22 @@ impl RequestPipeline {
             _ => {}
         }
         self.send_requests(context);
+    }
+
+    /// Ends the session if a deletion waits behind the first request, which full disks have refused. Only that deletion
+    /// may be able to free them, and the requests before it must not execute after it.
+    fn unblock_deletion(&mut self, context: &mut Context) {
+        let is_deletion = |call: &Call| (context.is_deletion)(call.body.get_bytes());
+        if self.numbered[0].call.as_ref().is_some_and(is_deletion) {
+            return;
+        }
+        let Some(index) = self.waiting.iter().position(is_deletion) else { return };
+        let last_rejection = Some(RejectionReason::DiskFull);
+        let create_error = |execution| CallError::Timeout { execution, last_rejection };
+        for call in self.waiting.drain(..index) {
+            context.finish_call(&call, Err(create_error(Execution::NotExecuted)));
+        }
+        self.end_session(context, create_error(Execution::Unknown));
     }
 
     /// Handles the news that the certificate is a reader's, which gets no session.
@@ -477,7 +542,8 @@ impl RequestPipeline {
     /// Fails the numbered requests with `error`. They are never sent in another session.
     fn end_session(&mut self, context: &mut Context, error: CallError) {
         let previous_session = self.get_session().unwrap_or(self.previous_session);
-        if let Some(session) = self.get_session() {
+        if let Some(session) = self.get_session().filter(|_| self.is_entry_point_confirmed(context))
+        {
             context.send_to_entry_point(Payload::CloseSession(CloseSession { session }));
         }
         for request in &mut self.numbered {
@@ -490,11 +556,21 @@ impl RequestPipeline {
         *self = Self { waiting, previous_session, ..Self::default() };
     }
 
+    /// Returns the message whose answer the requests wait for, if there is one.
+    fn find_registration(&self, context: &Context) -> Option<Register> {
+        match self.session {
+            Session::Registering(nonce) => {
+                Some(Register { nonce, previous_session: self.previous_session })
+            }
+            Session::Active { registered, .. } if !self.is_entry_point_confirmed(context) => {
+                Some(Register { nonce: registered.nonce, previous_session: SessionId(0) })
+            }
+            _ => None,
+        }
+    }
+
     fn send_registration(&self, context: &mut Context) {
-        if let Session::Registering(nonce) = self.session
-            && !self.is_idle()
-        {
-            let register = Register { nonce, previous_session: self.previous_session };
+        if let Some(register) = self.find_registration(context).filter(|_| !self.is_idle()) {
             context.send_to_entry_point(Payload::Register(register));
         }
     }
@@ -527,16 +603,25 @@ impl RequestPipeline {
         context.now - self.last_use_time >= Duration::from_millis(timeout_ms) / 2
     }
 
+    fn can_use_session(&self, context: &Context) -> bool {
+        context.is_entry_point_connected() && self.is_entry_point_confirmed(context)
+    }
+
     /// Transmits what the windows allow, and keeps the retry timer running while there is work.
     fn send_requests(&mut self, context: &mut Context) {
         // Replace a session that may have expired, while the outcome is still certain.
-        if self.numbered.is_empty() && !self.is_idle() && self.may_session_expire(context) {
+        if self.numbered.is_empty()
+            && !self.is_idle()
+            && self.may_session_expire(context)
+            && self.can_use_session(context)
+        {
             let is_unused = self.acknowledged == RequestNumber(0);
             self.end_session(context, CallError::SessionExpired);
             self.is_registration_repeated = is_unused;
         }
         if matches!(self.session, Session::Absent) && !self.is_idle() {
             self.last_use_time = context.now;
+            self.confirmed_connection_number = context.last_connection_number;
             self.session = Session::Registering(context.generate_nonce());
             self.send_registration(context);
         }
@@ -554,7 +639,7 @@ impl RequestPipeline {
     fn transmit_allowed_requests(&mut self, context: &mut Context) -> Option<(usize, usize)> {
         let Session::Active { registered, .. } = self.session else { return None };
         // Without a connection, requests stay unnumbered, so that their outcome stays certain.
-        if self.resume_time.is_some() || !context.is_entry_point_connected() {
+        if self.resume_time.is_some() || !self.can_use_session(context) {
             return None;
         }
         let limit_bytes = self.window.get_limit_bytes(context.now, &context.config);
@@ -570,7 +655,7 @@ impl RequestPipeline {
                 return Some((size, max_bytes.saturating_sub(self.in_flight_bytes)));
             }
             if self.send_index == self.numbered.len() {
-                self.number_next_request(context.now);
+                self.number_next_request(context);
             }
             self.transmit_request(context, self.send_index);
             self.in_flight_bytes += size;
@@ -584,6 +669,9 @@ impl RequestPipeline {
         if self.may_session_expire(context)
             || self.numbered.len() >= registered.max_requests_in_flight.max(1) as usize
             || self.is_retry_postponed
+            // A deletion cannot move to another session once it has a number.
+            || !self.numbered.is_empty()
+                && (context.is_deletion)(self.waiting.front()?.body.get_bytes())
         {
             return None;
         }
@@ -604,7 +692,7 @@ impl RequestPipeline {
         }
     }
 
-    fn number_next_request(&mut self, now: Instant) {
+    fn number_next_request(&mut self, context: &Context) {
         let call = self.waiting.pop_front().expect("a request is waiting");
         self.chain = self.chain.append_request(call.body.get_checksum().to_u64());
         self.numbered.push_back(NumberedRequest {
@@ -612,7 +700,8 @@ impl RequestPipeline {
             chain: self.chain,
             call: Some(call),
             is_reported: false,
-            numbered_at: now,
+            numbered_at: context.now,
+            last_connection_number: context.last_connection_number,
             transmission_count: 0,
         });
     }

@@ -166,6 +166,12 @@ impl Router {
         view < self.highest_replying_view
     }
 
+    /// Handles the news that a replica in `view` knows the client's session. A higher view of an earlier answer may be
+    /// one that a rollback of all disks has discarded.
+    pub(super) fn record_session_view(&mut self, view: View) {
+        self.highest_replying_view = view;
+    }
+
     /// Returns the replicas to keep connected, or `None` for all that have an address.
     pub(super) fn find_required_replicas(&self) -> Option<ReplicaSet> {
         let is_searching = self.has_failure && !self.is_connected(self.entry_point);

@@ -46,6 +46,7 @@ use crate::state_machine::{
     validate_requests,
 };
 use crate::timer::{PendingTimer, compute_running_ns};
+use crate::typed::{encode_oversized_reply_error, find_reply_value};
 use crate::types::{Checksum, ClientAddress, ClientIdentity, OpNumber, ReplicaId, SessionId};
 
 /// A periodic mark is taken at the first entry of each interval of log time.
@@ -510,7 +511,13 @@ impl<S: StateMachine> Executor<S> {
         self.has_uncaptured_deletion =
             self.has_uncaptured_deletion || is_deletion(S::frees_space, context.caller, request);
         let stored_checksum = (self.state.format != FIRST_FORMAT).then_some(request_checksum);
-        self.state.sessions.record_reply(header, stored_checksum, (!is_too_large).then_some(reply));
+        // Replicas do not compare the retained replies of a typed state, so this may differ from release 0.2.0.
+        let retained_reply = match is_too_large {
+            true => (self.state.has_typed_replies && find_reply_value(request, &reply).is_some())
+                .then(|| encode_oversized_reply_error().into()),
+            false => Some(reply),
+        };
+        self.state.sessions.record_reply(header, stored_checksum, retained_reply);
         if let Some(client) = client.filter(|_| is_too_large) {
             let (session, number) = (header.session, header.request_number);
             self.repeat_reply(Retry { client, session, number }, emit);

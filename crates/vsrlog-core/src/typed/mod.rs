@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 
 use crate::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 use crate::client::Execution;
+use crate::entry::MAX_PAYLOAD_SIZE;
 use crate::events::Events;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
 use crate::timer::Deadline;
@@ -161,6 +162,12 @@ pub fn find_output_error(reply: &[u8]) -> Option<String> {
         }
         _ => None,
     }
+}
+
+/// Returns the reply that reports a `Reply` above [`MAX_PAYLOAD_SIZE`].
+pub(crate) fn encode_oversized_reply_error() -> Vec<u8> {
+    Outcome::InvalidOutput(format!("the reply exceeds the limit of {MAX_PAYLOAD_SIZE} bytes"))
+        .encode()
 }
 
 /// Returns the encoded value in `reply`, if that is the `Reply` to a typed `request`.

@@ -12,6 +12,7 @@ use vsrlog_core::operator::{
     ChangeRefusal, OperatorCommand, OperatorError, decode_result, encode_command,
 };
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
+use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::{
     ClientAddress, ClientIdentity, ClientRole, ConnectionId, Instant, OpNumber, ReplicaId,
     ReplicaSet,
@@ -22,7 +23,7 @@ use super::{Cluster, Event};
 use crate::checker::history::CallKind;
 use crate::network::{ClientId, MAX_CLIENT_COUNT, Node};
 use crate::random::RngExt;
-use crate::state_machine::{CallId, MIN_PAYLOAD_SIZE, State, decode_reply, encode_call};
+use crate::state_machine::{CallId, HashChain, MIN_PAYLOAD_SIZE, State, decode_reply, encode_call};
 
 /// Bounds the repetitions of a removal whose verification does not end.
 const MAX_OPERATOR_RETRY_COUNT: u32 = 256;
@@ -251,14 +252,16 @@ impl Cluster {
 
     fn create_client_host(&mut self, location: ClientLocation) -> ClientHost {
         let config = self.options.client.clone();
+        let mut client = Client::new(
+            self.now,
+            self.get_membership().clone(),
+            config,
+            RandomSource::from_seed(self.rng.u128(..)),
+            Topology::default(),
+        );
+        client.set_deletion_filter(HashChain::frees_space);
         ClientHost {
-            client: Client::new(
-                self.now,
-                self.get_membership().clone(),
-                config,
-                RandomSource::from_seed(self.rng.u128(..)),
-                Topology::default(),
-            ),
+            client,
             location,
             dialed: self.iter_replicas().collect(),
             original: None,

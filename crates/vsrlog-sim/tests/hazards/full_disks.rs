@@ -504,9 +504,7 @@ fn full_logs_of_the_backups_force_a_checkpoint() {
     );
 }
 
-/// Known issue: a session keeps its order, and the refused request is repeated until its timeout.
 #[test]
-#[should_panic(expected = "the deletion fails")]
 fn deletion_succeeds_after_a_refused_request_of_its_session() {
     let (mut cluster, client) = start_with_zones(&[0]);
     let deadline = cluster.get_time() + RECOVERY_TIMEOUT;

@@ -372,16 +372,7 @@ impl StateMachine for PlainLog {
     }
 
     fn frees_space(request: &[u8]) -> bool {
-        matches!(
-            decode_message(request),
-            Some((
-                Request::Trim { .. }
-                    | Request::CheckedTrim { .. }
-                    | Request::SetRetention(_)
-                    | Request::UpdateRetention(_),
-                []
-            ))
-        )
+        vsrlog_client::plain_log::format::is_deletion(request)
     }
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {

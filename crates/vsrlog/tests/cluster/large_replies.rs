@@ -2,7 +2,8 @@
 
 use vsrlog::testing::TestCluster;
 use vsrlog::{
-    ApplyContext, CallError, Checkpoint, CheckpointError, ClientError, Snapshot, StateMachine, Wait,
+    ApplyContext, CallError, Checkpoint, CheckpointError, ClientError, Execution, LogClient,
+    Snapshot, StateMachine, Wait,
 };
 
 /// Replies with 1 MiB for each byte of the request.
@@ -11,7 +12,8 @@ struct Amplifier;
 
 impl StateMachine for Amplifier {
     fn get_name() -> &'static str {
-        "test"
+        // A `LogClient` can then send requests.
+        <vsrlog::PlainLog as StateMachine>::get_name()
     }
 
     fn apply(&mut self, _context: &ApplyContext, request: &[u8]) -> Vec<u8> {
@@ -48,6 +50,48 @@ fn pipelined_large_replies_all_arrive_after_small_ones() {
     for call in Vec::from_iter((0..500).map(|_| client.submit("a"))) {
         assert_eq!(call.wait().unwrap().body.len(), 1 << 20);
     }
+}
+
+#[test]
+fn missing_reply_means_executed_only_for_a_client_that_knows_no_refusals() {
+    let cluster = start_cluster();
+    let client = cluster.connect_client().wait().unwrap();
+    let error = client.submit("nine MiB.").wait().unwrap_err();
+    assert_eq!(error.get_execution(), Execution::Executed, "{error}");
+
+    let log = LogClient::new(client);
+    let append_error = log.append("").wait().unwrap_err();
+    for error in [append_error, log.delete_offset("consumer").wait().unwrap_err()] {
+        assert_eq!(error.get_execution(), Execution::Unknown, "{error}");
+    }
+}
+
+/// Replies with a text of the requested size.
+#[derive(Clone, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+struct TypedAmplifier;
+
+impl vsrlog::TypedStateMachine for TypedAmplifier {
+    const NAME: &'static str = "amplifier";
+    type Request = usize;
+    type Reply = String;
+    type Query = ();
+    type Answer = ();
+
+    fn apply_request(&mut self, _context: &ApplyContext, size: usize) -> String {
+        "a".repeat(size)
+    }
+
+    fn answer_query(&self, (): ()) {}
+}
+
+#[test]
+fn oversized_typed_reply_is_an_error_of_an_executed_request() {
+    let cluster = TestCluster::start(1, TypedAmplifier::default).unwrap();
+    let client =
+        vsrlog::TypedClient::<TypedAmplifier>::new(cluster.connect_client().wait().unwrap());
+    let error = client.submit(&(9 << 20)).wait().unwrap_err();
+    assert!(matches!(error, ClientError::Encoding(_)), "{error}");
+    assert_eq!(error.get_execution(), Execution::Executed);
 }
 
 /// The small replies open the client's window, so the other requests are sent before their reply size is known.

@@ -1,5 +1,7 @@
 //! Ops, subscriptions and reads of a cluster that was restored.
 
+mod rollbacks;
+
 use std::path::Path;
 use std::sync::Arc;
 

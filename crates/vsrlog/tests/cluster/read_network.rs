@@ -10,12 +10,18 @@ use vsrlog::{
 use vsrlog_harness::emulator::{BandwidthLimit, Emulator, EmulatorConfig, Node, Rules};
 
 use crate::fixture::{RequestCounter, create_client_options};
+use crate::watches::{Emitter, emit_event};
 
 const CLIENT_NODE: Node = Node::Clients(0);
 
 /// Starts three replicas and a client that reach each other through an emulator.
 async fn start_cluster() -> (TestCluster<RequestCounter>, Emulator, Client) {
-    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    start_cluster_of().await
+}
+
+async fn start_cluster_of<S: vsrlog::StateMachine + Default + Send + 'static>()
+-> (TestCluster<S>, Emulator, Client) {
+    let mut cluster = TestCluster::create(3, S::default).unwrap();
     let replicas = &mut cluster.get_config_mut().replicas;
     replicas.iter_mut().for_each(|config| config.listen_address = Some(config.address.clone()));
     let addresses = replicas.iter().map(|config| config.address.parse().unwrap()).collect();
@@ -50,6 +56,21 @@ async fn subscription_receives_a_batch_that_takes_longer_than_its_timeout() {
     let mut subscription = short_client.subscribe(op).with_replica(replica);
     let receive_record = async { while subscription.next_record().await.is_err() {} };
     timeout(TEST_TIMEOUT, receive_record).await.expect("the record arrives");
+}
+
+#[tokio::test]
+async fn watch_receives_an_event_that_takes_longer_than_its_timeout() {
+    let (_cluster, mut emulator, client) = start_cluster_of::<Emitter>().await;
+    let client = vsrlog::TypedClient::<Emitter>::new(client);
+    let op = emit_event(&client, &"a".repeat(250_000)).await;
+    let mut rules = Rules::default();
+    let limit = BandwidthLimit { bytes_per_second: 200_000, queue_bytes: 1 << 20 };
+    rules.set_ingress_limit(CLIENT_NODE, Some(limit));
+    emulator.set_rules(&rules).unwrap();
+
+    let mut watch = client.with_timeout(Duration::from_secs(1)).watch_events("", op);
+    let receive_event = async { while watch.next_event().await.is_err() {} };
+    timeout(TEST_TIMEOUT, receive_event).await.expect("the event arrives");
 }
 
 #[tokio::test]

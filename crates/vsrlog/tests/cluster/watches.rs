@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -15,7 +16,7 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Emits an event for each key of a request.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Emitter(Events);
+pub(crate) struct Emitter(Events);
 
 impl TypedStateMachine for Emitter {
     const NAME: &'static str = "emitter";
@@ -35,7 +36,11 @@ impl TypedStateMachine for Emitter {
     }
 }
 
-async fn start_emitter(max_bytes: u64) -> (TestCluster<Emitter>, TypedClient<Emitter>) {
+pub(crate) async fn emit_event(client: &TypedClient<Emitter>, key: &str) -> OpNumber {
+    client.submit(&vec![key.to_owned()]).await.unwrap().op
+}
+
+pub(crate) async fn start_emitter(max_bytes: u64) -> (TestCluster<Emitter>, TypedClient<Emitter>) {
     let cluster =
         TestCluster::start(3, move || Emitter(Events::with_max_bytes(max_bytes))).unwrap();
     let client = TypedClient::new(cluster.connect_client().await.unwrap()).with_timeout(TIMEOUT);
@@ -122,6 +127,32 @@ async fn idle_watches_share_one_poll_and_outlast_dropped_events() {
     let error = client.watch_events("7/", OpNumber(0)).next_event().await.unwrap_err();
     let ClientError::Call(CallError::Trimmed { first_op }) = error else { panic!("{error}") };
     assert_eq!(client.watch_events("7/", first_op).next_event().await.unwrap().key, "7/a");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn watch_that_is_resumed_late_does_not_fail_an_idle_watch_of_its_client() {
+    let (_cluster, client) = start_emitter(16 << 10).await;
+    let start_op = emit_event(&client, "other").await;
+    let [mut idle, mut late] = ["idle", "late"].map(|prefix| client.watch_events(prefix, start_op));
+    assert!(late.next_event().now_or_never().is_none());
+    for _ in 0..10 {
+        let op = client.submit(&vec!["other".to_owned(); 100]).await.unwrap().op;
+        while idle.get_position().op <= op {
+            assert!(timeout(Duration::from_millis(10), idle.next_event()).await.is_err());
+        }
+    }
+    let position = idle.get_position();
+
+    // The late watch fails, unless its first call has already registered it.
+    let call = async {
+        while late.get_position() < position
+            && timeout(Duration::from_millis(10), late.next_event()).await.is_err()
+        {}
+    };
+    timeout(TIMEOUT, call).await.unwrap();
+    assert!(idle.get_position() >= position);
+    emit_event(&client, "idle").await;
+    assert_eq!(idle.next_event().await.unwrap().key, "idle");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

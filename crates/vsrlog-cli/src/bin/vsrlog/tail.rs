@@ -7,7 +7,10 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::Context;
 use vsrlog::{CallError, Client, ClientError};
 use vsrlog::{LogBounds, LogClient, OpNumber, Position, Record, ReplicaId, Subscription};
-use vsrlog_cli::{ClientArguments, exit_when_output_closes, report_outage};
+use vsrlog_cli::{
+    ClientArguments, exit_between_batches_on_signal, exit_when_output_closes, report_outage,
+    write_whole_batch,
+};
 
 use crate::json;
 
@@ -50,6 +53,7 @@ pub(crate) struct OutputFormat {
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.follow {
+        exit_between_batches_on_signal()?;
         exit_when_output_closes();
     }
     arguments.client.run_with_client(async |client| {
@@ -132,11 +136,13 @@ async fn print_records(
             Err(error) if arguments.follow && report_outage(&error) => continue,
             Err(error) => return Err(error.into()),
         };
-        for record in records.iter().filter(|record| record.position >= start) {
-            write_record(&mut output, record, &arguments.format, &mut has_warned)?;
-            may_advance_start = false;
-        }
-        output.flush()?;
+        write_whole_batch(|| {
+            for record in records.iter().filter(|record| record.position >= start) {
+                write_record(&mut output, record, &arguments.format, &mut has_warned)?;
+                may_advance_start = false;
+            }
+            output.flush()
+        })?;
     }
 }
 

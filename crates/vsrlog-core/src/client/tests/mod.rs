@@ -320,6 +320,7 @@ fn c2_new_entry_point_and_new_connection_resend_in_order_once() {
     fixture.client.handle_connected(fixture.now, ReplicaId(0));
     fixture.client.handle_connected(fixture.now, ReplicaId(1));
     fixture.drain_actions();
+    fixture.respond_to_registration(3, SESSION);
     assert_eq!(fixture.take_requests(), [(1, 2), (1, 3)]);
 }
 
@@ -522,6 +523,73 @@ fn request_is_not_numbered_while_no_replica_is_connected() {
     let call = fixture.submit_request(1);
     fixture.advance_until_complete(call);
     assert_eq!(fixture.get_error(call).get_execution(), Execution::NotExecuted);
+}
+
+/// Returns a client with one answered request in view 5, whose connections have all been replaced since.
+fn create_reconnected_fixture() -> (Fixture, RegistrationNonce) {
+    let mut fixture = Fixture::new(ClientConfig::default(), 1);
+    fixture.submit_request(1);
+    let nonce = fixture.get_last_nonce();
+    fixture.respond_to_registration(5, SESSION);
+    fixture.deliver_reply(5, 1);
+    (0..3).for_each(|id| fixture.client.handle_connected(fixture.now, ReplicaId(id)));
+    fixture.sent.clear();
+    (fixture, nonce)
+}
+
+#[test]
+fn new_connection_gets_requests_only_after_it_has_confirmed_the_session() {
+    let (mut fixture, nonce) = create_reconnected_fixture();
+    let call = fixture.submit_request(1);
+    fixture.advance_to_deadline();
+    let register = Payload::Register(message::Register { nonce, previous_session: SessionId(0) });
+    assert_eq!(fixture.sent, [(0, register.clone()), (0, register)]);
+
+    fixture.respond_to_registration(1, SESSION);
+    assert_eq!(fixture.take_requests(), [(0, 2)]);
+    // The view of the first reply no longer makes a rejection stale.
+    fixture.deliver_rejection(1, RejectionReason::SessionExpired, 2);
+    assert_eq!(fixture.get_error(call), CallError::SessionExpired);
+}
+
+#[test]
+fn session_that_a_new_connection_does_not_confirm_is_never_named_again() {
+    let (mut fixture, _) = create_reconnected_fixture();
+    let call = fixture.submit_request(1);
+    fixture.respond_to_registration(1, SessionId(3));
+    let [(_, Payload::CloseSession(close)), (_, Payload::Register(register))] = fixture.sent[..]
+    else {
+        panic!("expected CloseSession and Register, got {:?}", fixture.sent)
+    };
+    assert_eq!((close.session, register.previous_session), (SessionId(3), SessionId(3)));
+
+    fixture.respond_to_registration(1, SessionId(5));
+    assert_eq!(fixture.take_requests(), [(0, 1)]);
+    assert!(!fixture.results.contains_key(&call));
+}
+
+#[test]
+fn close_on_a_new_connection_ends_the_session_of_its_nonce() {
+    let (mut fixture, _) = create_reconnected_fixture();
+    fixture.client.close(fixture.now);
+    fixture.drain_actions();
+    assert!(matches!(fixture.sent[..], [(_, Payload::Register(_))]), "{:?}", fixture.sent);
+    fixture.respond_to_registration(1, SessionId(3));
+    let close = Payload::CloseSession(message::CloseSession { session: SessionId(3) });
+    assert_eq!(fixture.sent, [(0, close)]);
+}
+
+#[test]
+fn reply_confirms_the_connections_that_preceded_its_request() {
+    let (mut fixture, _) = Fixture::with_requests(1, 1);
+    fixture.client.handle_connected(fixture.now, ReplicaId(1));
+    fixture.client.handle_connected(fixture.now, ReplicaId(2));
+    fixture.submit_request(1);
+    fixture.deliver_reply(1, 2);
+    fixture.sent.clear();
+    fixture.client.handle_disconnected(fixture.now, ReplicaId(0));
+    fixture.drain_actions();
+    assert!(matches!(fixture.sent[..], [(_, Payload::Request(..))]), "{:?}", fixture.sent);
 }
 
 #[test]

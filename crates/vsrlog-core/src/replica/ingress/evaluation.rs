@@ -98,8 +98,10 @@ impl Sessions {
             return Ok(None);
         }
         if number > session.last_request + 1 {
-            // The predecessor was lost or refused. The client resends both, in order.
-            return Ok(None);
+            // The predecessor was lost or refused. The client resends both, in order, unless it has a reply to it.
+            // Then all disks were rolled back, or this primary is deposed and cannot commit the `Expire` entry.
+            let is_rolled_back = acknowledged > session.last_request;
+            return Ok(is_rolled_back.then(|| self.remove_session(id, op)).flatten());
         }
         let unacknowledged_count = u16::try_from(number.count_since(acknowledged)).unwrap_or(0);
         if !(1..=context.config.max_requests_in_flight).contains(&unacknowledged_count)
