@@ -215,6 +215,8 @@ fn checkpoint_that_is_saved_during_a_replay_does_not_change_its_checksum() {
     // The comparison of the replays takes a checkpoint.
     cluster
         .wait_until(|cluster| [A, B].iter().all(|&id| cluster.get_status(id).checkpoint != saved));
+    // The replay must last longer than the checkpoint takes, whichever of the two was first in the log.
+    cluster.commit_request(client);
     let op = cluster.commit_request(client).op;
     cluster.run_for(2 * SECOND);
 
