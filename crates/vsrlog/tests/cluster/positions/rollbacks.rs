@@ -70,9 +70,9 @@ async fn open_client_writes_again_after_its_requests_and_views_were_discarded() 
     let log = connect_log(&cluster).await;
     log.append("kept").await.unwrap();
     let copies = copy_disks(&mut cluster);
-    let operator = cluster.connect_operator().await.unwrap();
     for _ in 0..4 {
-        operator.hand_over_primary(None).await.unwrap();
+        cluster.stop_primary().unwrap();
+        cluster.start_stopped_replicas().unwrap();
     }
     log.append("lost").await.unwrap();
     roll_back_disks(&mut cluster, &copies);
