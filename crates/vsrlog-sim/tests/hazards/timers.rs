@@ -145,6 +145,32 @@ fn replay_after_a_restart_of_all_replicas_does_not_count_toward_a_timer() {
 }
 
 #[test]
+fn time_with_full_disks_does_not_count_toward_a_timer() {
+    assert_outage_extends_timer(|cluster, client, _| {
+        let options =
+            CallOptions { request_size: 64 << 10, timeout: SECOND / 4, ..Default::default() };
+        let has_committed = |cluster: &mut Cluster| {
+            for replica in cluster.iter_replicas() {
+                let memory = cluster.get_disk(replica).get_memory();
+                memory.set_capacity(memory.count_used_bytes());
+            }
+            let call = cluster.submit_request_with(client, options);
+            cluster.wait_for_result(call).is_ok()
+        };
+        assert!((0..1_000).any(|_| !has_committed(cluster)), "the disks do not fill\n{cluster}");
+        let (view, end_time) = (cluster.get_status(A).view, cluster.get_time() + DELAY * 2);
+        while cluster.get_time() < end_time {
+            assert!(!has_committed(cluster));
+        }
+        assert_eq!(cluster.get_status(A).view, view);
+        assert_eq!(cluster.count_committed_entries(EntryKind::TimeStep), 0);
+        for replica in cluster.iter_replicas() {
+            cluster.get_disk(replica).get_memory().set_capacity(u64::MAX);
+        }
+    });
+}
+
+#[test]
 fn one_way_partition_adds_no_running_time() {
     let (mut cluster, client) = start_cluster(None);
     let op = cluster.commit_request(client).op;

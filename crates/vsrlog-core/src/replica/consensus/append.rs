@@ -65,7 +65,11 @@ impl Replica {
         // Steps must not fill the log during an outage. No request is admitted beyond that op either.
         let can_step = batch.head.op < compute_last_allowed_op(&context, &self.state)
             && !admission.is_reconfiguring()
-            && self.state.get_disk_space().has_space();
+            && self.state.get_disk_space().has_space()
+            // A step for each refused request would use up the reserve.
+            && (!self.state.is_timer_awaiting_space()
+                || self.log_time.is_time_reset_due(&context)
+                || admission.has_queued_deletion(self.request_rules));
         if let Some((timestamp, mark_time)) = time_step.filter(|_| can_step) {
             if let Some(mark_time) = mark_time
                 && let Some(content) =

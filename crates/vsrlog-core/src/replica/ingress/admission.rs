@@ -40,7 +40,7 @@ use crate::replica::time::log_time::LogTime;
 use crate::replica::time::timers::{TimerEntry, TimerSchedule};
 use crate::replica::window::ByteWindow;
 use crate::session::SessionSummary;
-use crate::state_machine::RequestValidator;
+use crate::state_machine::{RequestValidator, is_deletion};
 use crate::types::{Checksum, Instant, OpNumber, ReplicaId, ReplicaSet, SessionId, Timestamp};
 
 /// The shortest time between two admissions under a high load.
@@ -170,6 +170,13 @@ impl Admission {
 
     pub(in crate::replica) fn has_queued_submissions(&self) -> bool {
         !self.queue.is_empty() || !self.held.items.is_empty()
+    }
+
+    pub(in crate::replica) fn has_queued_deletion(&self, rules: RequestRules) -> bool {
+        self.queue.iter().any(|(_, item)| {
+            matches!(item, QueueItem::Submission(Forwarded { identity, submission: Submission::Request(_, body), .. })
+                if is_deletion(rules.frees_space, *identity, body.get_bytes()))
+        })
     }
 
     /// Returns when the last submission of `entry_point` arrived, unless one of them is still queued.

@@ -270,6 +270,8 @@ impl LogTime {
             || state.are_all_replays_unchecked(context)
         {
             Some(StallCause::Replay)
+        } else if state.is_timer_awaiting_space() {
+            Some(StallCause::NoSpace)
         } else {
             (context.consensus.get_head().op > commit).then_some(StallCause::UncommittedEntry)
         };

@@ -24,6 +24,8 @@ pub(super) enum StallCause {
     NoQuorum,
     /// It admits no request before it has applied the log, or no replica answers before its replay is checked.
     Replay,
+    /// It refuses requests for lack of space while a timer is pending.
+    NoSpace,
     UncommittedEntry,
 }
 
