@@ -341,18 +341,18 @@ Independent testers (models) reproduced these on real processes. Each open one h
 
 | Id | Class | Reproduction | State |
 |---|---|---|---|
-| bindings-1 | wrong | `python_misreads_bytes_of_full_transfers` | Open |
-| bindings-2 | hang | `java_callbacks_deadlock_all_clients` | Open |
-| bindings-3 | hang | `java_client_hangs_after_full_heap` | Open |
-| bindings-4 | wrong | `python_account_export_ends_after_error` | Open |
-| bindings-5 | wrong | `summary_has_no_log_time` | Open |
-| bindings-6 | other | `connect_ignores_deadline_during_name_lookup` | Open |
-| bindings-7 | other | `java_nested_waits_exhaust_threads` | Open |
-| bindings-8 | other | `cancelled_connect_panics` | Open |
-| break-final-1 | loss | `restart_forgets_changed_voter` | [Open](bugs/break-final-1-restart-forgets-changed-voter.md) |
-| break-final-2 | hang | `consent_hides_upgrade` | [Open](bugs/break-final-2-consent-hides-upgrade.md) |
-| break-final-3 | wrong | `hold_expires_during_replay_check` | [Open](bugs/break-final-3-hold-expires-during-replay-check.md) |
-| break-final-4 | hang | `compatible_build_hangs_beside_replaced_disk` | [Open](bugs/break-final-4-compatible-build-hangs-beside-replaced-disk.md) |
+| bindings-1 | wrong | `python_misreads_bytes_of_full_transfers` | [Fixed](bugs/bindings-1-plain-bytes-are-misread.md) |
+| bindings-2 | hang | `java_callbacks_deadlock_all_clients` | [Fixed](bugs/bindings-2-java-callbacks-deadlock.md) |
+| bindings-3 | hang | `java_client_hangs_after_full_heap` | [Fixed](bugs/bindings-3-full-heap-ends-java-client.md) |
+| bindings-4 | wrong | `python_account_export_ends_after_error` | [Fixed](bugs/bindings-4-account-export-ends-after-error.md) |
+| bindings-5 | wrong | `summary_has_no_log_time` | [Fixed](bugs/bindings-5-summary-without-log-time.md) |
+| bindings-6 | other | `connect_ignores_deadline_during_name_lookup` | [Fixed](bugs/bindings-6-connect-ignores-timeout.md) |
+| bindings-7 | other | `java_nested_waits_exhaust_threads` | [Fixed](bugs/bindings-7-waiting-callbacks-exhaust-threads.md) |
+| bindings-8 | other | `cancelled_connect_panics` | [Fixed](bugs/bindings-8-cancelled-connect-panics.md) |
+| break-final-1 | loss | `restart_forgets_changed_voter` | [Fixed](bugs/break-final-1-restart-forgets-changed-voter.md) |
+| break-final-2 | hang | `consent_hides_upgrade` | [Fixed](bugs/break-final-2-consent-hides-upgrade.md) |
+| break-final-3 | wrong | `hold_expires_during_replay_check` | [Fixed](bugs/break-final-3-hold-expires-during-replay-check.md) |
+| break-final-4 | hang | `compatible_build_hangs_beside_replaced_disk` | [Fixed](bugs/break-final-4-compatible-build-hangs-beside-replaced-disk.md) |
 | break-import-1 | wrong | `correction_races_with_old_import` | [Partly fixed](bugs/break-import-1-correction-races-with-old-import.md) |
 | break-import-2 | wrong | `significant_columns_are_still_ignored` | [Fixed](bugs/break-import-2-significant-columns.md) |
 | break-import-3 | wrong | `split_amount_is_still_paid` | [Partly fixed](bugs/break-import-3-split-amounts.md) |
@@ -364,69 +364,69 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break-import-9 | other | `concurrent_imports_supersede_each_other` | [Fixed](bugs/break-import-9-concurrent-attempts.md) |
 | break-import-10 | wrong | `corrected_remainder_is_still_reported_as_imported` | [Open](bugs/break-import-10-corrected-remainder-still-unpaid.md) |
 | break-import-11 | hang | `finished_import_blocks_correction_after_reset` | [Open](bugs/break-import-11-finished-import-blocks-correction.md) |
-| break-import-12 | wrong | `file_cut_after_quote_passes_control_sum` | [Open](bugs/break-import-12-file-cut-after-quote.md) |
+| break-import-12 | wrong | `file_cut_after_quote_passes_control_sum` | [Fixed](bugs/break-import-12-file-cut-after-quote.md) |
 | break-late-1 | other | `conditional_append_defeats_backpressure` | [Fixed](bugs/break-late-1-conditional-append-defeats-backpressure.md) |
-| break-late-2 | hang | `started_directories_are_displaced` | [Open](bugs/break-late-2-started-directories-are-displaced.md) |
+| break-late-2 | hang | `started_directories_are_displaced` | [Fixed](bugs/break-late-2-started-directories-are-displaced.md) |
 | break-replay-1 | hang | `new_field_with_lagging_replica_hangs` | [Fixed](bugs/break-replay-1-2-8-lagging-replica-blocks-upgrade.md) |
 | break-replay-2 | hang | `upgrade_with_lagging_replica_hangs` | [Fixed](bugs/break-replay-1-2-8-lagging-replica-blocks-upgrade.md) |
-| break-replay-3 | other | `backup_fails_beside_slow_standby` | [Open](bugs/break-replay-3-backup-waits-for-standby.md) |
-| break-replay-4 | hang | `unchanged_voter_waits_after_crash` | [Open](bugs/break-replay-4-unchanged-voter-waits-after-crash.md) |
+| break-replay-3 | other | `backup_fails_beside_slow_standby` | [Fixed](bugs/break-replay-3-backup-waits-for-standby.md) |
+| break-replay-4 | hang | `unchanged_voter_waits_after_crash` | [Fixed](bugs/break-replay-4-unchanged-voter-waits-after-crash.md) |
 | break-replay-5 | loss | `returning_zone_rewrites_state` | [Fixed](bugs/break-replay-5-6-7-unchanged-minority-accepts-replay.md) |
 | break-replay-6 | loss | `upgraded_standbys_rewrite_state` | [Fixed](bugs/break-replay-5-6-7-unchanged-minority-accepts-replay.md) |
 | break-replay-7 | loss | `replaced_disk_rewrites_state` | [Fixed](bugs/break-replay-5-6-7-unchanged-minority-accepts-replay.md) |
 | break-replay-8 | hang | `lagging_replica_never_becomes_ready` | [Fixed](bugs/break-replay-1-2-8-lagging-replica-blocks-upgrade.md) |
 | break-replay-9 | other | `slow_shutdown_checkpoint_blocks_upgrade` | [Open](bugs/break-replay-9-slow-shutdown-checkpoint.md) |
 | break-replay-10 | wrong | `wrong_minority_answers_after_timeout` | [Fixed](bugs/break-replay-10-wrong-minority-answers-after-timeout.md) |
-| break-restore-1 | loss | `nan_in_table_value_loses_data` | [Open](bugs/break-restore-1-nan-in-table-value.md) |
+| break-restore-1 | loss | `nan_in_table_value_loses_data` | [Fixed](bugs/break-restore-1-nan-in-table-value.md) |
 | break-restore-2 | hang | `restored_ledger_starts_with_no_binary` | [Fixed](bugs/writer-1-restore-drops-conditional-append.md) |
 | break-restore-3 | hang | `nan_stops_correct_service` | [Open](bugs/break-restore-3-nan-stops-correct-service.md) |
 | break-restore-4 | hang | `wrapper_diverges_in_upgrade` | [Open](bugs/break-restore-4-wrapper-diverges-in-upgrade.md) |
 | break-restore-5 | hang | `store_of_another_owner_does_not_start` | [Fixed](bugs/store-5-store-is-world-readable.md) |
-| break-restore-6 | loss | `forced_cluster_omits_recomputable_segment` | [Open](bugs/break-restore-6-forced-cluster-omits-recomputable-segment.md) |
-| break-restore-7 | loss | `ledger_removes_chunk_of_wrapper` | [Open](bugs/break-restore-7-ledger-removes-chunk-of-wrapper.md) |
-| break-restore-8 | wrong | `nan_loses_end_of_range` | [Open](bugs/break-restore-8-nan-hides-omitted-flag.md) |
-| break-storage-4 | other | `start_waits_for_other_programs` | [Open](bugs/break-storage-4-start-waits-for-other-programs.md) |
-| break-storage-5 | loss | `unfinished_header_write_destroys_store` | [Open](bugs/break-storage-5-torn-header-destroys-store.md) |
+| break-restore-6 | loss | `forced_cluster_omits_recomputable_segment` | [Fixed](bugs/break-restore-6-forced-cluster-omits-recomputable-segment.md) |
+| break-restore-7 | loss | `ledger_removes_chunk_of_wrapper` | [Fixed](bugs/break-restore-7-ledger-removes-chunk-of-wrapper.md) |
+| break-restore-8 | wrong | `nan_loses_end_of_range` | [Fixed](bugs/break-restore-8-nan-hides-omitted-flag.md) |
+| break-storage-4 | other | `start_waits_for_other_programs` | [Fixed](bugs/break-storage-4-start-waits-for-other-programs.md) |
+| break-storage-5 | loss | `unfinished_header_write_destroys_store` | [Fixed](bugs/break-storage-5-torn-header-destroys-store.md) |
 | break-time-1 | wrong | `hold_expires_while_disks_are_full` | [Open](bugs/break-time-1-hold-expires-while-disks-are-full.md) |
-| break-time-2 | wrong | `future_time_is_final_after_reset` | [Open](bugs/break-time-2-future-time-is-final-after-reset.md) |
+| break-time-2 | wrong | `future_time_is_final_after_reset` | [Fixed](bugs/break-time-2-future-time-is-final-after-reset.md) |
 | break-time-3 | hang | `period_close_needs_primary` | [Open](bugs/break-time-3-period-close-needs-primary.md) |
 | break-time-4 | wrong | `hold_expires_during_replay` | [Fixed](bugs/break-time-4-hold-expires-during-replay.md) |
-| break-time-5 | wrong | `concurrent_limits_before_version_2` | [Open](bugs/break-time-5-concurrent-limits-before-version-2.md) |
+| break-time-5 | wrong | `concurrent_limits_before_version_2` | [Fixed](bugs/break-time-5-concurrent-limits-before-version-2.md) |
 | break-time-6 | other | `max_age_stops_with_small_clock_steps` | [Fixed](bugs/break-time-6-max-age-stops-with-clock-steps.md) |
-| break-time-7 | security | `restore_leaves_archive_readable` | [Open](bugs/break-time-7-restore-leaves-archive-readable.md) |
+| break-time-7 | security | `restore_leaves_archive_readable` | [Fixed](bugs/break-time-7-restore-leaves-archive-readable.md) |
 | caveats-1 | wrong | `backup_revives_outvoted_state` | [Fixed](bugs/caveats-1-backup-revives-outvoted-state.md) |
 | caveats-2 | wrong | `repeated_payment_is_acknowledged_twice` | [Fixed](bugs/caveats-2-restored-replica-pays-twice.md) |
 | caveats-3 | loss | `changed_binary_after_crash_rewrites_state` | [Fixed](bugs/caveats-3-changed-binary-after-crash.md) |
 | caveats-4 | loss | `nan_lets_checkpoint_lose_data` | [Fixed](bugs/caveats-4-nan-lets-checkpoint-lose-data.md) |
-| caveats-5 | wrong | `states_in_another_order_are_not_detected` | Open |
-| caveats-6 | wrong | `resumed_consumer_skips_items_after_rollback` | Open |
+| caveats-5 | wrong | `states_in_another_order_are_not_detected` | [Open](bugs/caveats-5-untyped-order-is-not-compared.md) |
+| caveats-6 | wrong | `resumed_consumer_skips_items_after_rollback` | [Open](bugs/caveats-6-resumed-consumer-skips-items.md) |
 | caveats-7 | loss | `dropped_last_write_loses_commit` | [Fixed](bugs/caveats-7-dropped-last-write.md) |
 | caveats-8 | hang | `unacknowledged_write_stops_cluster` | [Fixed](bugs/caveats-8-unfinished-write-stops-cluster.md) |
 | caveats-10 | loss | `former_sole_voter_commits_alone` | [Partly fixed](bugs/caveats-10-former-sole-voter-commits-alone.md) |
 | caveats-9 | wrong | `wrong_minority_checkpoint_spreads` | [Fixed](bugs/caveats-9-minority-checkpoint-spreads.md) |
-| caveats-11 | hang | `paused_old_replica_stops_in_upgrade` | Open |
+| caveats-11 | hang | `paused_old_replica_stops_in_upgrade` | [Open](bugs/caveats-11-paused-old-replica-stops-in-upgrade.md) |
 | caveats-12 | loss | `allowed_loss_omits_recomputable_segment` | [Fixed](bugs/caveats-12-allowed-loss-omits-recomputable-segment.md) |
 | caveats-13 | loss | `old_directories_serve_after_forced_cluster` | [Fixed](bugs/caveats-13-old-directories-serve-after-forced-cluster.md) |
 | checker-1 | wrong | `restore_to_listed_op_omits_records` | [Fixed](bugs/checker-1-restore-to-listed-op-omits-records.md) |
-| clients1-1 | loss | `append_gets_foreign_reply_after_rollback` | [Open](bugs/clients1-1-foreign-reply-after-rollback.md) |
-| clients1-2 | wrong | `cancelled_subscription_misses_rollback` | [Open](bugs/clients1-2-cancelled-subscription-misses-rollback.md) |
-| clients1-3 | hang | `open_client_cannot_write_after_rollback` | [Open](bugs/clients1-3-open-client-cannot-write-after-rollback.md) |
-| clients1-4 | hang | `follower_is_silent_after_rollback` | [Open](bugs/clients1-4-follower-is-silent-after-rollback.md) |
+| clients1-1 | loss | `append_gets_foreign_reply_after_rollback` | [Fixed](bugs/clients1-1-foreign-reply-after-rollback.md) |
+| clients1-2 | wrong | `cancelled_subscription_misses_rollback` | [Fixed](bugs/clients1-2-cancelled-subscription-misses-rollback.md) |
+| clients1-3 | hang | `open_client_cannot_write_after_rollback` | [Fixed](bugs/clients1-3-open-client-cannot-write-after-rollback.md) |
+| clients1-4 | hang | `follower_is_silent_after_rollback` | [Fixed](bugs/clients1-4-follower-is-silent-after-rollback.md) |
 | clients1-5 | loss | `concurrent_limits_commands_undo_each_other` | [Fixed](bugs/clients1-5-concurrent-limits-undo-each-other.md) |
 | clients1-6 | wrong | `limits_denies_its_effect` | [Fixed](bugs/clients1-6-limits-denies-its-effect.md) |
-| clients1-7 | wrong | `python_writer_continues_after_error` | [Open](bugs/clients1-7-python-writer-continues-after-error.md) |
-| clients1-8 | hang | `subscription_needs_archive_after_restart` | [Open](bugs/clients1-8-subscription-needs-archive.md) |
-| clients1-9 | other | `export_position_is_lost_after_idle_wait` | [Open](bugs/clients1-9-export-position-passes-restore-point.md) |
-| clients1-10 | other | `java_read_reports_past_outage` | [Open](bugs/clients1-10-java-read-reports-past-outage.md) |
-| clients1-11 | hang | `watch_never_completes_on_slow_link` | [Open](bugs/clients1-11-watch-on-slow-link.md) |
-| clients1-12 | wrong | `statement_cursor_survives_rollback` | [Open](bugs/clients1-12-statement-cursor-survives-rollback.md) |
-| clients1-13 | other | `stopped_export_splits_op` | [Open](bugs/clients1-13-stopped-export-splits-op.md) |
-| core1-1 | wrong | `refused_append_is_reported_as_executed` | [Open](bugs/core1-1-refused-append-reported-as-executed.md) |
-| core1-2 | wrong | `intact_history_is_reported_as_lost` | [Open](bugs/core1-2-misreads-report-archive-as-lost.md) |
-| core1-3 | wrong | `history_of_paused_replica_is_reported_as_lost` | [Open](bugs/core1-3-history-of-paused-replica-reported-as-lost.md) |
-| core1-4 | wrong | `oversized_reply_discards_earlier_replies` | [Open](bugs/core1-4-oversized-reply-discards-earlier-replies.md) |
-| core1-5 | other | `backup_blocks_restart_of_stored_replica` | [Open](bugs/core1-5-backup-blocks-restart.md) |
-| core1-6 | other | `restored_cluster_reports_old_version` | [Open](bugs/core1-6-restored-cluster-reports-old-version.md) |
+| clients1-7 | wrong | `python_writer_continues_after_error` | [Fixed](bugs/clients1-7-python-writer-continues-after-error.md) |
+| clients1-8 | hang | `subscription_needs_archive_after_restart` | [Fixed](bugs/clients1-8-subscription-needs-archive.md) |
+| clients1-9 | other | `export_position_is_lost_after_idle_wait` | [Fixed](bugs/clients1-9-export-position-passes-restore-point.md) |
+| clients1-10 | other | `java_read_reports_past_outage` | [Fixed](bugs/clients1-10-java-read-reports-past-outage.md) |
+| clients1-11 | hang | `watch_never_completes_on_slow_link` | [Fixed](bugs/clients1-11-watch-on-slow-link.md) |
+| clients1-12 | wrong | `statement_cursor_survives_rollback` | [Fixed](bugs/clients1-12-statement-cursor-survives-rollback.md) |
+| clients1-13 | other | `stopped_export_splits_op` | [Fixed](bugs/clients1-13-stopped-export-splits-op.md) |
+| core1-1 | wrong | `refused_append_is_reported_as_executed` | [Fixed](bugs/core1-1-refused-append-reported-as-executed.md) |
+| core1-2 | wrong | `intact_history_is_reported_as_lost` | [Fixed](bugs/core1-2-misreads-report-archive-as-lost.md) |
+| core1-3 | wrong | `history_of_paused_replica_is_reported_as_lost` | [Fixed](bugs/core1-3-history-of-paused-replica-reported-as-lost.md) |
+| core1-4 | wrong | `oversized_reply_discards_earlier_replies` | [Fixed](bugs/core1-4-oversized-reply-discards-earlier-replies.md) |
+| core1-5 | other | `backup_blocks_restart_of_stored_replica` | [Fixed](bugs/core1-5-backup-blocks-restart.md) |
+| core1-6 | other | `restored_cluster_reports_old_version` | [Fixed](bugs/core1-6-restored-cluster-reports-old-version.md) |
 | files-1 | wrong | `control_sum_misses_truncated_file` | [Fixed](bugs/files-1-cut-off-last-column.md) |
 | files-2 | wrong | `corrected_file_races_with_first_import` | [Fixed](bugs/files-2-correction-races-with-import.md) |
 | files-3 | wrong | `omitted_decimals_pays_one_hundredth` | [Fixed](bugs/files-3-omitted-decimals.md) |
@@ -453,26 +453,26 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | holds-2 | wrong | `closing_balance_changes_later` | [Fixed](bugs/holds-2-closing-balance-changes.md) |
 | holds-3 | wrong | `statement_includes_rows_after_to_time` | [Fixed](bugs/holds-3-statement-has-rows-after-to-time.md) |
 | holds-4 | wrong | `past_balance_has_old_controls` | [Fixed](bugs/holds-4-past-balance-has-old-controls.md) |
-| holds-5 | hang | `expired_holds_exceed_memory_limit` | Open |
+| holds-5 | hang | `expired_holds_exceed_memory_limit` | [Fixed](bugs/holds-5-expired-holds-exceed-memory-limit.md) |
 | holds-6 | other | `statement_from_deletion_time_is_trimmed` | Open |
 | operator1-1 | security | `archive_and_backups_are_world_readable` | [Fixed](bugs/operator1-1-archive-is-world-readable.md) |
 | operator1-2 | hang | `archive_exceeds_memory_limit` | [Open](bugs/operator1-2-archive-exceeds-memory-limit.md) |
-| operator1-3b | hang | `disk_replacement_fills_disks_of_store` | [Open](bugs/operator1-3-copy-fills-disks-of-store.md) |
-| operator1-3 | hang | `slow_backup_fills_disk_of_store` | [Open](bugs/operator1-3-copy-fills-disks-of-store.md) |
-| operator1-4 | hang | `hung_archive_exhausts_threads` | [Open](bugs/operator1-4-hung-archive-exhausts-threads.md) |
-| operator1-5 | hang | `hung_disk_fills_disks_of_store` | [Open](bugs/operator1-5-hung-disk-fills-disks-of-store.md) |
-| operator1-6 | other | `read_only_store_is_reported_as_lost` | [Open](bugs/operator1-6-read-only-store-reported-as-lost.md) |
-| peers-1 | wrong | `slow_watch_fails_waiting_watch` | Open |
+| operator1-3b | hang | `disk_replacement_fills_disks_of_store` | [Fixed](bugs/operator1-3-copy-fills-disks-of-store.md) |
+| operator1-3 | hang | `slow_backup_fills_disk_of_store` | [Fixed](bugs/operator1-3-copy-fills-disks-of-store.md) |
+| operator1-4 | hang | `hung_archive_exhausts_threads` | [Fixed](bugs/operator1-4-hung-archive-exhausts-threads.md) |
+| operator1-5 | hang | `hung_disk_fills_disks_of_store` | [Fixed](bugs/operator1-5-hung-disk-fills-disks-of-store.md) |
+| operator1-6 | other | `read_only_store_is_reported_as_lost` | [Fixed](bugs/operator1-6-read-only-store-reported-as-lost.md) |
+| peers-1 | wrong | `slow_watch_fails_waiting_watch` | [Fixed](bugs/peers-1-late-watch-fails-idle-watches.md) |
 | peers-2 | wrong | `watch_cannot_resume_after_restore` | [Fixed](bugs/peers-2-watch-cannot-resume-after-restore.md) |
-| peers-3 | other | `alerts_miss_deleted_pods` | Open |
-| peers-4 | other | `alerts_miss_outvoted_replica` | Open |
-| peers-5 | other | `failing_uploads_are_not_reported` | Open |
+| peers-3 | other | `alerts_miss_deleted_pods` | [Fixed](bugs/peers-3-alerts-miss-deleted-pods.md) |
+| peers-4 | other | `alerts_miss_outvoted_replica` | [Fixed](bugs/peers-4-alerts-miss-outvoted-replica.md) |
+| peers-5 | other | `failing_uploads_are_not_reported` | [Fixed](bugs/peers-5-reads-hide-failing-uploads.md) |
 | power-1 | other | `pruned_records_return_after_power_loss` | [Fixed](bugs/power-1-pruned-files-return.md) |
 | power-2 | other | `verify_reports_evicted_segment_as_damaged` | [Fixed](bugs/power-2-freed-segment-reported-as-damaged.md) |
 | power-3 | loss | `existing_directory_is_not_synced` | [Fixed](bugs/power-3-existing-directory-not-synced.md) |
 | power-6 | other | `foreign_write_error_fails_start` | [Fixed](bugs/power-6-foreign-write-error-fails-start.md) |
-| power-7 | hang | `unreadable_unfinished_write_stops_replica` | [Open](bugs/break-storage-2-unreadable-unfinished-write.md) |
-| power-8 | loss | `bind_mounted_directory_is_not_synced` | [Open](bugs/break-storage-3-bind-mount-source-not-synced.md) |
+| power-7 | hang | `unreadable_unfinished_write_stops_replica` | [Fixed](bugs/break-storage-2-unreadable-unfinished-write.md) |
+| power-8 | loss | `bind_mounted_directory_is_not_synced` | [Fixed](bugs/break-storage-3-bind-mount-source-not-synced.md) |
 | quorum-1 | hang | `restored_cluster_never_starts_in_place` | [Fixed](bugs/quorum-1-restored-cluster-never-starts-in-place.md) |
 | quorum-2 | hang | `failed_sync_breaks_formation` | [Fixed](bugs/quorum-2-failed-sync-breaks-formation.md) |
 | quorum-3 | other | `read_error_stops_start_without_cluster_id` | [Fixed](bugs/quorum-3-read-error-stops-start-without-cluster-id.md) |
@@ -480,16 +480,32 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | restore-3 | wrong | `restore_after_disk_replacement_replays_with_wrong_executable` | [Fixed](bugs/restore-3-executable-credited-with-fetched-state.md) |
 | restore-4 | wrong | `restore_after_rollback_replays_with_wrong_executable` | [Fixed](bugs/restore-4-executable-ranges-merged-across-rollback.md) |
 | restore-5 | other | `restore_to_old_op_is_refused_after_upgrade` | [Fixed](bugs/restore-5-unrecorded-executable.md) |
-| store-1 | hang | `renamed_field_stops_both_binaries` | Open |
+| store-1 | hang | `renamed_field_stops_both_binaries` | [Fixed](bugs/store-1-renamed-field-stops-both-binaries.md) |
 | store-2 | wrong | `small_clock_jump_fires_timer_early` | [Fixed](bugs/store-2-small-clock-step-fires-timer.md) |
-| store-3 | wrong | `idle_watch_misses_rollback` | Open |
-| store-4 | hang | `compatible_type_change_stops_replicas` | Open |
+| store-3 | wrong | `idle_watch_misses_rollback` | [Fixed](bugs/store-3-idle-watch-misses-rollback.md) |
+| store-4 | hang | `compatible_type_change_stops_replicas` | [Open](bugs/store-4-compatible-change-of-table-diverges.md) |
 | store-5 | security | `store_file_is_world_readable` | [Fixed](bugs/store-5-store-is-world-readable.md) |
-| store-6 | other | `damage_found_by_backup_is_not_reported` | Open |
+| store-6 | other | `damage_found_by_backup_is_not_reported` | [Fixed](bugs/store-6-damage-found-by-backup-is-not-reported.md) |
 | store-7 | loss | `store_removes_chunks_of_wrapper` | [Fixed](bugs/store-7-store-removes-chunks-of-wrapper.md) |
-| stress-1 | hang | `expired_holds_exceed_memory_limit` | Open |
+| stress-1 | hang | `expired_holds_exceed_memory_limit` | Fixed |
 | stress-2 | hang | `overdue_holds_keep_disk_full` | Open |
 | writer-1 | loss | `restore_drops_conditional_append` | [Fixed](bugs/writer-1-restore-drops-conditional-append.md) |
 | writer-3 | wrong | `read_reports_lost_position_as_trimmed` | [Fixed](bugs/writer-3-lost-position-reported-as-trimmed.md) |
 | writer-4 | other | `read_of_large_batch_fails` | [Fixed](bugs/writer-4-read-of-large-batch-fails.md) |
 | writer-5 | other | `interrupted_append_leaves_log_fenced` | [Fixed](bugs/writer-5-interrupted-append-leaves-log-fenced.md) |
+| break-restore-3b | hang | `nan_ends_upgrade_at_first_replica` | Fixed |
+| caveats-1b | wrong | `new_cluster_takes_unconfirmed_checkpoint` | Fixed |
+| J25 | other | `cloud_enables_tls_provider` | [Open](bugs/J25-cloud-enables-tls-provider.md) |
+| core2-1 | hang | `half_upgraded_primary_stops_committing` | [Fixed](bugs/core2-1-half-upgraded-primary-stops-committing.md) |
+| operator2-1 | hang | `upgrade_locks_peers_out_of_archive` | [Fixed](bugs/operator2-1-shared-archive-loses-its-users.md) |
+| operator2-2 | hang | `restore_by_root_hides_history_from_replicas` | [Fixed](bugs/operator2-2-restore-by-root-hides-history.md) |
+| operator2-3 | other | `member_command_changes_group_of_configuration` | [Fixed](bugs/operator2-3-command-changes-group-of-configuration.md) |
+| J18 | security | `error_quotes_secret_argument` | [Open](bugs/J18-error-quotes-secret-argument.md) |
+| clients2-1 | wrong | `finished_file_does_not_stop_running_import` | [Fixed](bugs/clients2-1-finished-file-does-not-take-over.md) |
+| clients2-2 | wrong | `grouped_split_amount_is_paid` | [Fixed](bugs/clients2-2-grouped-amount-loses-fraction.md) |
+| clients2-3 | wrong | `stray_quote_hides_row_after_quoted_comma` | [Fixed](bugs/clients2-3-stray-quotes-hide-row.md) |
+| clients2-4 | wrong | `short_row_pays_invoice_number` | [Fixed](bugs/clients2-4-short-row-pays-next-column.md) |
+| clients2-5 | other | `first_lost_record_is_reported_as_rollback` | [Fixed](bugs/clients2-5-first-lost-record-reported-as-rollback.md) |
+| clients2-6 | hang | `old_deletion_blocks_later_corrections` | [Open](bugs/clients2-6-old-deletion-blocks-corrections.md) |
+| operator2-4 | loss | `previous_release_serves_retired_directories` | [Open](bugs/operator2-4-previous-release-serves-retired-directories.md) |
+| operator2-5 | loss | `forced_cluster_counts_removed_replica_as_voter` | Open |

@@ -1,7 +1,8 @@
 # clients1-10: a Java read reports an outage that is over
 
 - **Found by:** an independent tester (a model).
-- **Symptom:** `nextBatch()` failed at once with `TIMEOUT` on a healthy cluster that had a record for it.
-- **Cause:** `Subscription.java` keeps the fetch of a wait that has ended. By its code, Go's `fillBuffer` does the same.
-- **Fix:** None yet.
-- **Test:** The reproduction `clients1-10`, `writer/java_read_reports_past_outage.py`.
+- **Symptom:** `nextBatch` failed at once with a timeout, on a healthy cluster that had a record for it.
+- **Cause:** The fetch of an earlier wait had continued, and had timed out unobserved. Go had the same code.
+- **Fix:** A read that begins after such a timeout starts a new fetch.
+- **Test:** The reproduction `clients1-10`. Go has no test of its own.
+- **Cost:** A caller that polls with short waits learns of an outage only if a fetch times out during one of them.
