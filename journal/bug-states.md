@@ -343,7 +343,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 |---|---|---|---|
 | bindings-1 | wrong | `python_misreads_bytes_of_full_transfers` | [Fixed](bugs/bindings-1-plain-bytes-are-misread.md) |
 | bindings-2 | hang | `java_callbacks_deadlock_all_clients` | [Fixed](bugs/bindings-2-java-callbacks-deadlock.md) |
-| bindings-3 | hang | `java_client_hangs_after_full_heap` | [Fixed](bugs/bindings-3-full-heap-ends-java-client.md) |
+| bindings-3 | hang | `java_client_hangs_after_full_heap` | [Open](bugs/bindings-3-full-heap-ends-java-client.md) |
 | bindings-4 | wrong | `python_account_export_ends_after_error` | [Fixed](bugs/bindings-4-account-export-ends-after-error.md) |
 | bindings-5 | wrong | `summary_has_no_log_time` | [Fixed](bugs/bindings-5-summary-without-log-time.md) |
 | bindings-6 | other | `connect_ignores_deadline_during_name_lookup` | [Fixed](bugs/bindings-6-connect-ignores-timeout.md) |
@@ -471,7 +471,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | power-2 | other | `verify_reports_evicted_segment_as_damaged` | [Fixed](bugs/power-2-freed-segment-reported-as-damaged.md) |
 | power-3 | loss | `existing_directory_is_not_synced` | [Fixed](bugs/power-3-existing-directory-not-synced.md) |
 | power-6 | other | `foreign_write_error_fails_start` | [Fixed](bugs/power-6-foreign-write-error-fails-start.md) |
-| power-7 | hang | `unreadable_unfinished_write_stops_replica` | [Fixed](bugs/break-storage-2-unreadable-unfinished-write.md) |
+| power-7 | hang | `unreadable_unfinished_write_stops_replica` | [Open](bugs/break-storage-2-unreadable-unfinished-write.md) |
 | power-8 | loss | `bind_mounted_directory_is_not_synced` | [Fixed](bugs/break-storage-3-bind-mount-source-not-synced.md) |
 | quorum-1 | hang | `restored_cluster_never_starts_in_place` | [Fixed](bugs/quorum-1-restored-cluster-never-starts-in-place.md) |
 | quorum-2 | hang | `failed_sync_breaks_formation` | [Fixed](bugs/quorum-2-failed-sync-breaks-formation.md) |
