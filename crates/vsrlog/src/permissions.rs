@@ -7,6 +7,8 @@ use std::path::Path;
 
 pub(crate) const OTHER_USERS_MODE: u32 = 0o007;
 pub(crate) const GROUP_MODE: u32 = 0o070;
+/// The mode of a new file in a data directory.
+pub(crate) const PRIVATE_FILE_MODE: u32 = 0o600;
 
 /// Removes the permissions `removed_mode` from the directory `path`.
 ///

@@ -131,6 +131,9 @@ fn only_the_owner_can_enter_a_new_or_existing_store_directory() {
     let read_mode = || directory.metadata().unwrap().permissions().mode() & 0o777;
     assert_eq!(read_mode(), 0o700);
     fixture.cluster.stop_all_replicas().unwrap();
+    for name in ["state.redb", "state.header"] {
+        assert_eq!(directory.join(name).metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
     fs::set_permissions(&directory, Permissions::from_mode(0o755)).unwrap();
     fixture.cluster.start_stopped_replicas().unwrap();
     fixture.check_replica(0);

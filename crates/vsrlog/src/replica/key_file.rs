@@ -11,6 +11,7 @@ use vsrlog_core::types::{Checksum, ClusterId, ReplicaId};
 use vsrlog_transport::ReplicaKeys;
 
 use crate::config::Config;
+use crate::permissions::PRIVATE_FILE_MODE;
 
 const FILE_NAME: &str = "replica-keys";
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -56,7 +57,7 @@ impl KeyFile {
             true => Ok(()),
             false => {
                 let bytes = encode_file(&self.keys.encode_records(0), self.cluster_id);
-                crate::files::replace_file(&self.path, &bytes, 0o666)
+                crate::files::replace_file(&self.path, &bytes, PRIVATE_FILE_MODE)
             }
         };
         match result {

@@ -7,7 +7,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Bound;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -15,6 +15,8 @@ use redb::backends::FileBackend;
 use redb::{BackendError, StorageBackend};
 use vsrlog_core::checkpoint::ChunkId;
 use zerocopy::IntoBytes;
+
+use crate::permissions::PRIVATE_FILE_MODE;
 
 /// The first page has only the header. The kernel would have to read that page to write a part of it.
 const HEADER_SIZE: usize = 4096;
@@ -42,7 +44,12 @@ impl HeaderCopyBackend {
     /// Opens the database file at `path`, and opens or creates the copy at `copy_path`.
     pub(super) fn open(path: &Path, copy_path: &Path) -> io::Result<Self> {
         let backend = FileBackend::new(File::options().read(true).write(true).open(path)?);
-        let copy_file = File::options().write(true).create(true).truncate(false).open(copy_path)?;
+        let copy_file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(PRIVATE_FILE_MODE)
+            .open(copy_path)?;
         File::open(copy_path.with_file_name("."))?.sync_all()?;
         Ok(Self { backend, copy_file, state: CopyState::Unknown.into() })
     }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::OpenOptionsExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -12,6 +13,7 @@ use vsrlog_storage::FileIdentity;
 
 use super::redb_header::{HeaderCopyBackend, restore_header};
 use super::{Entries, KeyValueStore, StoreSnapshot};
+use crate::permissions::PRIVATE_FILE_MODE;
 
 const TABLE: TableDefinition<'_, &[u8], &[u8]> = TableDefinition::new("vsrlog");
 /// The kernel caches the file too.
@@ -65,6 +67,10 @@ fn open_and_repair_file(path: &Path) -> io::Result<Database> {
     })
 }
 
+fn create_empty_file(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(true).mode(PRIVATE_FILE_MODE).open(path)
+}
+
 /// Creates or replaces the file at `path` atomically. redb refuses a file whose creation a crash has interrupted.
 fn create_file(path: &Path, entries: Entries<'_>) -> io::Result<Database> {
     let new_path = path.with_extension(NEW_FILE_EXTENSION);
@@ -72,7 +78,7 @@ fn create_file(path: &Path, entries: Entries<'_>) -> io::Result<Database> {
         [HEADER_EXTENSION, NEW_HEADER_EXTENSION].map(|extension| path.with_extension(extension));
     let sync_directory = || File::open(path.with_file_name("."))?.sync_all();
     let write_file = || {
-        File::create(&new_path)?;
+        create_empty_file(&new_path)?;
         let database = open_file(&new_path, &new_header_path)?;
         write_table(&database, |table| {
             for entry in entries {
@@ -82,7 +88,7 @@ fn create_file(path: &Path, entries: Entries<'_>) -> io::Result<Database> {
             Ok(())
         })?;
         // No crash may leave a file beside the header of the other one.
-        File::create(&header_path)?.sync_all()?;
+        create_empty_file(&header_path)?.sync_all()?;
         for (source_path, target_path) in [(&new_path, path), (&new_header_path, &header_path)] {
             fs::rename(source_path, target_path)?;
             sync_directory()?;

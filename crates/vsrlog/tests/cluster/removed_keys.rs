@@ -1,6 +1,7 @@
 //! The key of a removed replica has no authority.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster, find_free_address};
 use vsrlog::{
@@ -28,6 +29,14 @@ async fn add_current_standby(
     wait_until("the standby is ready", || cluster.get_replica(id).get_status().is_ready()).await;
     operator.read_from(id, "").await.unwrap();
     id
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_owner_can_read_the_key_records() {
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let path = cluster.get_data_directory(FIRST).join("replica-keys");
+    wait_until("the replica has saved its key", || path.exists()).await;
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 /// The last member has never met the first one, and no configuration marks that one as removed.
