@@ -19,14 +19,15 @@ Only the last option was built. The others were rejected by argument.
 
 The price is that an untyped value with a wrong order, which a majority used to outvote, now needs `Exact` to be detected.
 
-A tester (a model) then showed an untyped queue with three orders on three ready replicas (`caveats-5`). It is still open. These fixes were examined by reasoning, and none was built:
+A tester (a model) then showed an untyped queue with three orders on three ready replicas (`caveats-5`). These fixes were examined by reasoning, and only the last was built:
 
-| Option | Why not |
+| Option | Result |
 |---|---|
 | Default to `Exact` | A queue and a list that `capture` copies from a `HashSet` are the same `Vec<u64>`, so correct programs would be disputed. The digest is stored in the checkpoint, so a rolling upgrade also needs a new format of the replicated state. |
 | Rotate, decode and compare, as for a typed state | The type that `write_value` gets is the list, whose order always counts. |
 | Restore and capture again, and see whether the order survives | A replica has one instance of the state machine, which may capture only at the agreed ops. A fixed hasher would pass for a queue. |
 | Make the comparison an argument of `write_value` | It is sound, but it stops every untyped program from compiling, and a program that then selects `Exact` needs a new version. |
+| **Require that argument unless the value's type has no order** | Chosen. A counter or a `HashMap` of numbers compiles as before, and no running cluster sees another digest. |
 
 ## Lists in a typed state
 

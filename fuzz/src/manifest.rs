@@ -18,7 +18,12 @@ static ORIGINAL: LazyLock<(ChunkId, [Bytes; 2])> = LazyLock::new(|| {
     let store = Arc::new(MemoryChunkStore::default());
     let previous = Checkpoint::new(store.clone());
     let mut writer = CheckpointWriter::new(&previous);
-    writer.write_value(&"value".to_owned()).unwrap();
+    writer
+        .write_value_with_comparison(
+            &"value".to_owned(),
+            vsrlog_core::checkpoint::StateComparison::UnorderedValue,
+        )
+        .unwrap();
     [0, 1, u128::MAX].into_iter().for_each(|key| writer.write_chunk(key, b"chunk").unwrap());
     let (checkpoint, root) = writer.finish_checkpoint().unwrap();
     let page = checkpoint.get_manifest().iter_chunks().next().unwrap();

@@ -1,11 +1,11 @@
-# caveats-5: untyped states that differ only in order pass as equal (open)
+# caveats-5: untyped states that differ only in order passed as equal
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** An untyped queue took its order from a `HashSet`. Three ready replicas gave three different answers.
-- **Cause:** The default comparison ignores the order within a value, because a correct snapshot may copy a `HashMap` into a list.
-- **Why it is open:** The library gets the same `Vec` from both programs, so neither its type nor its round trip shows a hashed collection. `Exact` detects the queue, as the
-  reproduction's control shows, and disputes the correct program of `exact_comparison_detects_another_order`. Any other default also changes the digest that release 0.2.0 compares
-  in a rolling upgrade. A comparison as a required argument of `write_value` was designed, and rejected before it was built: every untyped program would stop compiling, and a running
-  cluster could still select only today's comparison without a shutdown. See [the other options](../state-comparison.md).
-- **Test:** The reproduction `caveats-5` is expected to fail.
-- **Remedy:** Select `StateComparison::Exact`.
+- **Cause:** The default comparison ignored the order within a value, because a correct snapshot may copy a `HashMap` into a list. The library gets the same `Vec` from both
+  programs, so [no default suits both](../state-comparison.md).
+- **Fix:** A value that can have an order has no default. `capture_value` and `write_value` compile only for numbers, and for maps and sets of them, whose digest is exact
+  already. Every other snapshot passes a `StateComparison`, and the compiler's error says which. No digest changes, so a program that passes its previous comparison upgrades one replica at a time.
+- **Test:** The two `compile_fail` examples of `ValueWithoutOrder`, the tests in `checkpoint/comparison.rs`, and the reproduction `caveats-5`, whose original program no longer compiles.
+- **Cost:** An untyped program whose value has a struct, a list, a tuple or a string must change one call. One that selects `UnorderedValue` still has no check of its order.
+- **Rejected:** A required argument for every value, which also breaks programs that gain nothing. A refusal at run time, which would stop a correct cluster at its first checkpoint.

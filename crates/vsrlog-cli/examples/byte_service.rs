@@ -204,7 +204,7 @@ impl StateMachine for Service {
             }
             writer.release_history_before(value.1);
             writer.delete_history_before(value.2);
-            writer.write_value(&value)
+            writer.write_value_with_comparison(&value, vsrlog::StateComparison::Exact)
         })
     }
 

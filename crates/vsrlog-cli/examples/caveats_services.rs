@@ -170,7 +170,7 @@ define_release!(OldDeposits, OldDeposit);
 define_release!(NewDeposits, NewDeposit, bonus);
 
 /// An untyped queue of one-byte job ids. It enqueues the distinct ids of a request in the order of a `HashSet`,
-/// which differs in each process. With the environment variable `EXACT`, it selects `StateComparison::Exact`.
+/// which differs in each process. With the environment variable `SORTED`, it sorts them.
 #[derive(Default)]
 struct Queue(Vec<u64>);
 
@@ -180,7 +180,12 @@ impl StateMachine for Queue {
     }
 
     fn apply(&mut self, _: &ApplyContext, request: &[u8]) -> Vec<u8> {
-        self.0.extend(request.iter().map(|&id| u64::from(id)).collect::<HashSet<_>>());
+        let mut ids =
+            Vec::from_iter(request.iter().map(|&id| u64::from(id)).collect::<HashSet<_>>());
+        if std::env::var("SORTED").is_ok() {
+            ids.sort_unstable();
+        }
+        self.0.extend(ids);
         self.0.len().to_string().into_bytes()
     }
 
@@ -191,10 +196,7 @@ impl StateMachine for Queue {
     fn capture(&mut self) -> Box<dyn Snapshot> {
         let ids = self.0.clone();
         Box::new(move |writer: &mut CheckpointWriter<'_>| {
-            if std::env::var("EXACT").is_ok() {
-                writer.set_comparison(vsrlog::StateComparison::Exact);
-            }
-            writer.write_value(&ids)
+            writer.write_value_with_comparison(&ids, vsrlog::StateComparison::Exact)
         })
     }
 

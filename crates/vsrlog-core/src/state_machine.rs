@@ -220,7 +220,7 @@ pub trait StateMachine {
     fn read(&self, query: &[u8]) -> Vec<u8>;
 
     /// Returns the current state, or its changes since the previous capture or restore, for a
-    /// checkpoint. For a small state, this is `capture_value(self.clone())`.
+    /// checkpoint. For a small state, this is `capture_value_with_comparison(self.clone(), StateComparison::Exact)`.
     ///
     /// Every replica captures at the same ops, and never before the previous snapshot is written.
     /// No request is applied during this call, so leave all slow work to the snapshot.

@@ -552,7 +552,10 @@ fn write_checkpoint(state: &impl Value, format: u32) -> Result<Checkpoint, Check
     let initial = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
     let mut writer = CheckpointWriter::new(&initial);
     writer.set_format(format);
-    writer.write_value(state)?;
+    writer.write_value_with_comparison(
+        state,
+        vsrlog_core::checkpoint::StateComparison::UnorderedValue,
+    )?;
     Ok(writer.finish_checkpoint()?.0)
 }
 

@@ -345,8 +345,10 @@ impl StateMachine for HashChain {
                 let bytes = [DEVIATION_MARKER, &deviation.to_le_bytes()].concat();
                 writer.write_chunk(DEVIATION_KEY, &bytes)?;
             }
-            writer.set_comparison(StateComparison::Exact);
-            writer.write_value(&[version, digest, error, deleted_count])
+            writer.write_value_with_comparison(
+                &[version, digest, error, deleted_count],
+                StateComparison::Exact,
+            )
         })
     }
 

@@ -47,7 +47,8 @@ pub use vsrlog_client::{
     op_ranges, operator, status, tuning,
 };
 pub use vsrlog_core::checkpoint::{
-    Checkpoint, CheckpointError, CheckpointWriter, Snapshot, StateComparison, capture_value,
+    Checkpoint, CheckpointError, CheckpointWriter, Snapshot, StateComparison, ValueWithoutOrder,
+    capture_value, capture_value_with_comparison,
 };
 pub use vsrlog_core::events::Events;
 pub use vsrlog_core::state_machine::{ApplyContext, PrefetchJob, ReadJob, StateMachine};

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use vsrlog::testing::{Rng, Rule, Workload, check_conformance, simulate_application};
 use vsrlog::{
     ApplyContext, CallError, Checkpoint, CheckpointError, CheckpointWriter, Execution, Reply,
-    Snapshot, StateMachine,
+    Snapshot, StateComparison, StateMachine,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -98,14 +98,16 @@ impl StateMachine for Histogram {
                 Fault::SerializesHashMap => {
                     let keys = HashMap::<_, _>::from_iter(counts.clone()).into_keys();
                     writer.write_chunk(0, &Vec::from_iter(keys))?;
-                    writer.write_value(&(total, counts))
+                    writer.write_value_with_comparison(&(total, counts), StateComparison::Exact)
                 }
                 Fault::ClearsSnapshotAfterSuccess if is_written => Ok(()),
-                Fault::ClearsSnapshotAfterSuccess => {
-                    writer.write_value(&(total, counts)).inspect(|()| is_written = true)
-                }
-                Fault::IgnoresStoreError => writer.write_value(&(total, counts)).or(Ok(())),
-                _ => writer.write_value(&(total, counts)),
+                Fault::ClearsSnapshotAfterSuccess => writer
+                    .write_value_with_comparison(&(total, counts), StateComparison::Exact)
+                    .inspect(|()| is_written = true),
+                Fault::IgnoresStoreError => writer
+                    .write_value_with_comparison(&(total, counts), StateComparison::Exact)
+                    .or(Ok(())),
+                _ => writer.write_value_with_comparison(&(total, counts), StateComparison::Exact),
             }
         })
     }

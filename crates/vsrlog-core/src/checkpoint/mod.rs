@@ -22,7 +22,7 @@ mod worker;
 mod writer;
 
 pub use checkpointer::{CheckpointJob, Checkpointer, CheckpointerEvent};
-pub use comparison::StateComparison;
+pub use comparison::{StateComparison, ValueWithoutOrder};
 pub(crate) use external::ChunkSource;
 pub use external::{ChunkSources, ExternalChunkStore, StoreOpener};
 pub use manifest::Manifest;
@@ -32,7 +32,7 @@ pub use reader::Checkpoint;
 use serde::{Deserialize, Serialize};
 pub use store::{CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE, MemoryChunkStore};
 pub use worker::{ChunkCommand, ChunkEvent, ChunkWorker};
-pub use writer::{CheckpointWriter, Snapshot, capture_value};
+pub use writer::{CheckpointWriter, Snapshot, capture_value, capture_value_with_comparison};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::entry::LogHead;

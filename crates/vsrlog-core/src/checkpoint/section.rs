@@ -202,7 +202,12 @@ mod tests {
         for format in [SECOND_FORMAT, CURRENT_FORMAT] {
             let mut writer = CheckpointWriter::new(&initial);
             writer.set_format(format);
-            writer.write_value(&Vec::from_iter((0..20_u64).rev())).unwrap();
+            writer
+                .write_value_with_comparison(
+                    &Vec::from_iter((0..20_u64).rev()),
+                    StateComparison::Exact,
+                )
+                .unwrap();
             let executor_state = BTreeMap::from([("format".to_owned(), format)]);
             writer.write_section(Section::Executor, &executor_state).unwrap();
             let (checkpoint, _) = writer.finish_checkpoint().unwrap();
@@ -251,7 +256,7 @@ mod tests {
             let (value, mut writer) =
                 (Limit { maximum, count: 3 }, CheckpointWriter::new(&initial));
             writer.set_format(FIRST_FORMAT);
-            writer.write_value(&value).unwrap();
+            writer.write_value_with_comparison(&value, StateComparison::Exact).unwrap();
             let (checkpoint, _) = writer.finish_checkpoint().unwrap();
 
             let first_part = checkpoint.iter_section(Section::Value, 0..=0).next();

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::comparison::StateComparison;
+use super::comparison::{StateComparison, ValueWithoutOrder};
 use super::manifest::{Manifest, Section, store_bytes, store_pinned_bytes};
 use super::reader::Checkpoint;
 use super::store::{CheckpointError, ChunkId};
@@ -39,10 +39,21 @@ impl<F: FnMut(&mut CheckpointWriter<'_>) -> Result<(), CheckpointError> + Send> 
 ///
 /// Its serialization must be deterministic. A `HashMap` or a `HashSet` is stored in a fixed order, unless
 /// `flatten`, `into` or `with` hides its type.
-/// It is verified as by [`CheckpointWriter::write_value`].
-pub fn capture_value<T: PartialEq + Serialize + DeserializeOwned + Send + 'static>(
-    value: T,
-) -> Box<dyn Snapshot> {
+/// It is verified and compared as by [`CheckpointWriter::write_value_with_comparison`].
+pub fn capture_value_with_comparison<T>(value: T, comparison: StateComparison) -> Box<dyn Snapshot>
+where
+    T: PartialEq + Serialize + DeserializeOwned + Send + 'static,
+{
+    Box::new(move |writer: &mut CheckpointWriter<'_>| {
+        writer.write_value_with_comparison(&value, comparison)
+    })
+}
+
+/// Like [`capture_value_with_comparison`], for a value that needs no comparison to be selected.
+pub fn capture_value<T>(value: T) -> Box<dyn Snapshot>
+where
+    T: ValueWithoutOrder + PartialEq + Serialize + DeserializeOwned + Send + 'static,
+{
     Box::new(move |writer: &mut CheckpointWriter<'_>| writer.write_value(&value))
 }
 
@@ -75,7 +86,8 @@ impl<'a> CheckpointWriter<'a> {
             manifest: Manifest::clone(&previous.manifest),
             history,
             format: CURRENT_FORMAT,
-            comparison: StateComparison::default(),
+            // It is exact for a `ValueWithoutOrder`, and gives the digest that release 0.2.0 compares.
+            comparison: StateComparison::UnorderedValue,
             value_digests: None,
             reservations: Vec::new(),
         }
@@ -100,10 +112,14 @@ impl<'a> CheckpointWriter<'a> {
     /// fields and variants, and is deserialized once to prove that it restores to an equal value.
     /// So the `PartialEq` of `T` must ignore a cache that has `#[serde(skip)]`, and should compare floats with
     /// `total_cmp`: a value with a NaN is refused unless its layout proves that all of it is serialized.
-    pub fn write_value<T: PartialEq + Serialize + DeserializeOwned>(
+    ///
+    /// It passes `comparison` to [`set_comparison`](Self::set_comparison).
+    pub fn write_value_with_comparison<T: PartialEq + Serialize + DeserializeOwned>(
         &mut self,
         value: &T,
+        comparison: StateComparison,
     ) -> Result<(), CheckpointError> {
+        self.set_comparison(comparison);
         let encoding =
             if self.format >= SIXTH_FORMAT { SetEncoding::Sorted } else { SetEncoding::Tagged };
         self.write_comparable_value(value, encoding)?;
@@ -111,6 +127,15 @@ impl<'a> CheckpointWriter<'a> {
             self.value_digests = compute_state_digests(value);
         }
         Ok(())
+    }
+
+    /// Like [`write_value_with_comparison`](Self::write_value_with_comparison), for a value that needs no comparison
+    /// to be selected.
+    pub fn write_value<T: ValueWithoutOrder + PartialEq + Serialize + DeserializeOwned>(
+        &mut self,
+        value: &T,
+    ) -> Result<(), CheckpointError> {
+        self.write_value_with_comparison(value, self.comparison)
     }
 
     /// Adds or replaces the chunk under `key`. `bytes` has at most [`MAX_CHUNK_SIZE`](super::MAX_CHUNK_SIZE)

@@ -504,10 +504,10 @@ impl StateMachine for PlainLog {
         let previous_spans = std::mem::replace(&mut self.captured_spans, state.spans.clone());
         Box::new(move |writer: &mut CheckpointWriter<'_>| {
             write_blocks(writer, &previous_spans, &new_blocks, state.summary.trimmed_op)?;
-            writer.set_comparison(crate::StateComparison::Exact);
+            let comparison = crate::StateComparison::Exact;
             match writer.get_format() {
-                FIRST_FORMAT => writer.write_value(&state.summary),
-                _ => writer.write_value(&state),
+                FIRST_FORMAT => writer.write_value_with_comparison(&state.summary, comparison),
+                _ => writer.write_value_with_comparison(&state, comparison),
             }
         })
     }

@@ -25,7 +25,8 @@ struct HashedCounts {
     counts: HashMap<Vec<u8>, u64>,
     /// Appended to the reply to the request "diverge".
     local_value: u8,
-    comparison: StateComparison,
+    /// `None` selects `UnorderedValue`.
+    comparison: Option<StateComparison>,
     /// A snapshot waits while a test holds it for writing.
     snapshot_lock: Arc<RwLock<()>>,
 }
@@ -51,8 +52,10 @@ impl StateMachine for HashedCounts {
         let snapshot_lock = Arc::clone(&self.snapshot_lock);
         Box::new(move |writer: &mut CheckpointWriter<'_>| {
             drop(snapshot_lock.blocking_read());
-            writer.set_comparison(comparison);
-            writer.write_value(&counts)
+            writer.write_value_with_comparison(
+                &counts,
+                comparison.unwrap_or(StateComparison::UnorderedValue),
+            )
         })
     }
 
@@ -106,7 +109,7 @@ async fn exact_comparison_detects_another_order() {
     let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
     let create_machine = |_| HashedCounts {
         counts: (0..64).map(|key| (vec![key], 0)).collect(),
-        comparison: StateComparison::Exact,
+        comparison: Some(StateComparison::Exact),
         ..Default::default()
     };
     cluster.start_stopped_replicas_with(create_machine).unwrap();
@@ -296,7 +299,7 @@ async fn backup_replaces_another_checkpoint_at_the_same_op() {
     let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
     let create_machine = |id: ReplicaId| HashedCounts {
         counts: HashMap::from([(vec![id.0], 0)]),
-        comparison: StateComparison::Digest(1),
+        comparison: Some(StateComparison::Digest(1)),
         ..Default::default()
     };
     cluster.start_stopped_replicas_with(create_machine).unwrap();

@@ -73,7 +73,7 @@ impl StateMachine for Journal {
                 writer.write_history_chunk(index.into(), index, record)?;
             }
             writer.delete_history_before(counts.1);
-            writer.write_value(&counts)
+            writer.write_value_with_comparison(&counts, vsrlog::StateComparison::Exact)
         })
     }
 

@@ -237,8 +237,7 @@ impl LedgerSnapshot {
             journal,
             tables,
         };
-        writer.set_comparison(vsrlog::StateComparison::Exact);
-        writer.write_value(&value)?;
+        writer.write_value_with_comparison(&value, vsrlog::StateComparison::Exact)?;
         Ok(value.journal)
     }
 
@@ -251,7 +250,8 @@ impl LedgerSnapshot {
         let expired_ms = self.previous.window_start_ms..window.start_ms;
         first_format::write_records(writer, &self.records, expired_ms)?;
         let ids = FirstFormatIds::new(&self.header.counters, &window);
-        writer.write_value(&(Header { format_version: FIRST_FORMAT, ..self.header }, window))?;
+        let value = (Header { format_version: FIRST_FORMAT, ..self.header }, window);
+        writer.write_value_with_comparison(&value, vsrlog::StateComparison::Exact)?;
         Ok(JournalState::from_first_format(ids))
     }
 }

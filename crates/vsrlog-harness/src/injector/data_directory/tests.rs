@@ -37,7 +37,7 @@ impl StateMachine for LastRequest {
     }
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
-        vsrlog::capture_value(self.0.clone())
+        vsrlog::capture_value_with_comparison(self.0.clone(), vsrlog::StateComparison::Exact)
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
