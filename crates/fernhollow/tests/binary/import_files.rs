@@ -78,8 +78,37 @@ fn split_amount_and_stray_quotes_are_refused() {
             ("", "from,to,amount,memo\n1,2,1,\"rent\n1,2,2,tax\"\n", "lines that resemble rows"),
             ("", "from,to,amount,\"memo\n1,2,1,tax\"\n1,2,2,\n", "lines that resemble rows"),
             ("", "name,from,to,amount\n\"Ann,1,2,1\nBob\",1,2,2\n", "lines that resemble rows"),
+            (
+                "",
+                "name,memo,from,to,amount\n\"Lee, Ann\",\",1,2,1\nBob,\",1,2,2\n",
+                "lines that resemble rows",
+            ),
+            (
+                "",
+                "name,from,to,amount,memo\n\"Lee, Ann\",1,2,1,\"rent\nBob,1,2,2,tax\"\n",
+                "lines that resemble rows",
+            ),
+            (
+                "--decimals 2",
+                "from,to,amount,memo\n1,2,7,rent\n1,2,1234,5600\n",
+                "1234,5600 may be",
+            ),
+            ("--decimals 2", "from,to,amount,memo\n1,2,12,00\n1,2,+ 13,50\n", "+ 13,50 may be"),
+            (
+                "",
+                "from,to,amount,invoice,memo\n1,2,5,7001\n1,2,7002\n",
+                "line 3: it has fewer fields",
+            ),
+            (
+                "",
+                "from,to,amount,invoice\n1,2,5,=\"07001\"\n1,2,=\"07002\"\n",
+                "line 3: it has fewer fields",
+            ),
         ],
         &[
+            ("--decimals 3 --decimal-mark .", "from,to,amount,quantity\n1,2,1.250,3\n", 1_250),
+            ("", "from,to,amount,fee\n1,2,5,0\n", 5),
+            ("", "from,to,amount,invoice,memo\n1,2,5,7001\n1,2,6,7002\n", 11),
             ("--control-sum 1", "from,to,amount,memo\n1,2,1,234\n", 1),
             ("", "from,to,amount,invoice\n1,2,1,999\n1,2,2,1000\n", 3),
             ("", "from,to,amount,code\n1,2,1,234\n", 1),

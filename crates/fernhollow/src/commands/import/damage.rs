@@ -5,7 +5,7 @@ use anyhow::{bail, ensure};
 use csv::StringRecord;
 
 use super::columns::{Header, Schema};
-use super::values::is_digits;
+use super::values::{is_digits, parse_number, strip_formula};
 use crate::commands::parse_id;
 
 /// The length of a date in which no cut leaves another valid date.
@@ -35,16 +35,27 @@ pub(super) struct DamageDetector<'a> {
     has_text: bool,
     /// The index of the column after the last required one. A missing cell moves its value into that one.
     following_index: usize,
-    /// The first row that omits cells at its end.
-    short_line: Option<u64>,
-    /// Whether a row with all cells has a number at `following_index`.
-    has_following_number: bool,
+    /// The field count and the line of the first row with the fewest fields.
+    shortest_row: (usize, u64),
+    /// The highest field count of a row that has a number at `following_index`.
+    max_field_count: usize,
 }
 
-/// Returns whether `text` consists of digits, which may be in groups of three.
-fn is_whole_number(text: &str) -> bool {
-    let mut groups = text.split(|character: char| !character.is_alphanumeric());
-    groups.next().is_some_and(is_digits) && groups.all(|group| is_digits(group) && group.len() == 3)
+/// Splits one line of a record at each `delimiter` outside of a pair of quotes. A quote without a partner is text.
+fn split_line(line: &str, delimiter: char) -> Vec<&str> {
+    let (mut fields, mut rest) = (Vec::new(), line);
+    loop {
+        let quoted_text = (rest.strip_prefix('"').filter(|text| !text.starts_with(delimiter)))
+            .and_then(|text| Some(text.split_once(&format!("\"{delimiter}"))?.0))
+            .filter(|text| !text.contains(&format!("{delimiter}\"")));
+        let start = quoted_text.map_or(0, |text| text.len() + 1);
+        let Some(length) = rest[start..].find(delimiter).map(|index| start + index) else {
+            fields.push(rest);
+            return fields;
+        };
+        fields.push(&rest[..length]);
+        rest = &rest[length + 1..];
+    }
 }
 
 impl<'a> DamageDetector<'a> {
@@ -68,8 +79,8 @@ impl<'a> DamageDetector<'a> {
                 .filter_map(|column| header.find_index(column))
                 .max()
                 .map_or(0, |index| index + 1),
-            short_line: None,
-            has_following_number: false,
+            shortest_row: (usize::MAX, 0),
+            max_field_count: 0,
         }
     }
 
@@ -125,15 +136,14 @@ impl<'a> DamageDetector<'a> {
         }
         self.check_quoted_lines(text, 1)?;
         self.note_split_amount(line, record, text);
-        if record.len() < self.header.names.len() {
-            self.short_line.get_or_insert(line);
-        } else if let Some(cell) = record.get(self.following_index) {
-            let is_digit = |character: char| character.is_ascii_digit();
-            self.has_following_number |= cell.contains(is_digit)
-                && cell
-                    .trim_start_matches(['-', '+'])
-                    .chars()
-                    .all(|character| is_digit(character) || ".,".contains(character));
+        self.shortest_row = self.shortest_row.min((record.len(), line));
+        let is_number = |cell| {
+            ['.', ','].into_iter().any(|mark| parse_number(strip_formula(cell), mark).is_some())
+        };
+        if record.len() > self.max_field_count
+            && record.get(self.following_index).is_some_and(is_number)
+        {
+            self.max_field_count = record.len();
         }
         Ok(())
     }
@@ -152,11 +162,9 @@ impl<'a> DamageDetector<'a> {
         let is_row =
             |fields: Vec<&str>| fields.len() >= min_field_count && self.resembles_row(&fields);
         // The quotes of a line may be stray ones, or enclose delimiters.
+        let delimiter = char::from(self.delimiter);
         let is_row_line = |line: &&str| {
-            let mut builder = csv::ReaderBuilder::new();
-            let mut reader = builder.delimiter(self.delimiter).from_reader(line.as_bytes());
-            is_row(line.split(char::from(self.delimiter)).collect())
-                || reader.headers().is_ok_and(|fields| is_row(fields.iter().collect()))
+            is_row(line.split(delimiter).collect()) || is_row(split_line(line, delimiter))
         };
         ensure!(
             text.split(['\r', '\n']).filter(is_row_line).count() <= max_row_count,
@@ -210,21 +218,26 @@ impl<'a> DamageDetector<'a> {
     fn note_split_amount(&mut self, line: u64, record: &StringRecord, text: &str) {
         let Some(index) = self.amount_index.filter(|_| self.delimiter == b',') else { return };
         let Some(rest) = record.get(index + 1).filter(|rest| !rest.is_empty()) else { return };
-        let digits = record[index].trim_start_matches(['-', '+', '(']);
         let unsigned_rest = rest.trim_end_matches(['-', '+', ')']);
         let (group, fraction) = unsigned_rest.split_once('.').unwrap_or((unsigned_rest, "0"));
         let is_number = is_digits(group.trim_start_matches('-')) && is_digits(fraction);
-        let may_continue = is_number
-            && is_whole_number(digits)
-            && (digits.len() <= 3 && group.len() == 3
-                || unsigned_rest.len() <= self.options.decimals)
-            && text.contains(&format!("{digits},{rest}"));
+        let (amount, joined_text) = (&record[index], format!("{},{rest}", &record[index]));
+        let is_joined_amount = |mark| {
+            parse_number(joined_text.trim_end_matches('+'), mark)
+                .is_some_and(|number| mark == '.' || number.fraction.len() <= self.options.decimals)
+        };
+        // As decimals, zeros would not change the amount, so they are evidence of neither reading.
+        if rest.bytes().all(|byte| byte == b'0') && !is_joined_amount('.') {
+            return;
+        }
+        let may_continue = self.options.decimal_mark.is_none_or(|mark| !amount.contains(mark))
+            && ['.', ','].into_iter().any(is_joined_amount)
+            && text.contains(&joined_text);
         self.has_text |= !is_number;
         let shape = usize::from(rest.contains('.'));
         self.has_other_number[shape] |= is_number && !may_continue;
         if may_continue {
-            self.split_amounts[shape]
-                .get_or_insert_with(|| (line, format!("{},{rest}", &record[index])));
+            self.split_amounts[shape].get_or_insert((line, joined_text));
         }
     }
 
@@ -237,11 +250,10 @@ impl<'a> DamageDetector<'a> {
             row_count > 0 || self.options.assumes_intact || is_sum_conclusive,
             "it has no row after its header; if the file is intact, pass --assume-intact"
         );
-        if let Some(line) =
-            self.short_line.filter(|_| self.has_following_number && self.amount_index.is_some())
-        {
+        let (min_field_count, line) = self.shortest_row;
+        if min_field_count < self.max_field_count && self.amount_index.is_some() {
             bail!(
-                "line {line}: it has fewer fields than the header, so a number may have moved into another column; add its empty fields, or, {}",
+                "line {line}: it has fewer fields than another row, so a number may have moved into another column; add its empty fields, or, {}",
                 self.describe_override()
             );
         }

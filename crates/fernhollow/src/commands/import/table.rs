@@ -11,6 +11,7 @@ use super::columns::{
     Column, Header, Schema, ValueClassifier, describe_significant_column, normalize_name,
 };
 use super::damage::{DamageDetector, DamageOptions};
+use super::values::strip_formula;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// A title or other lines may precede the header.
@@ -38,9 +39,7 @@ impl Row<'_> {
     ) -> anyhow::Result<Option<T>> {
         let text =
             self.header.find_index(column).and_then(|index| self.record.get(index)).unwrap_or("");
-        // Banks keep a long number as text with this formula.
-        let unquoted_text = text.strip_prefix("=\"").and_then(|text| text.strip_suffix('"'));
-        let text = unquoted_text.filter(|value| !value.contains('"')).unwrap_or(text);
+        let text = strip_formula(text);
         (!text.is_empty())
             .then(|| parse(text).with_context(|| format!("invalid {} {text:?}", column[0])))
             .transpose()

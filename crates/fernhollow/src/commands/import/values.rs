@@ -55,26 +55,46 @@ fn join_groups(text: &str) -> Option<String> {
     (is_valid && groups.iter().all(|group| is_digits(group))).then(|| groups.concat())
 }
 
+/// One reading of the text of an amount.
+#[derive(PartialEq)]
+pub(super) struct Number<'a> {
+    is_negative: bool,
+    whole: String,
+    /// It has no trailing zero.
+    pub(super) fraction: &'a str,
+    pub(super) has_mark: bool,
+}
+
+/// Reads `text` as a number with the decimal mark `mark`.
+pub(super) fn parse_number(text: &str, mark: char) -> Option<Number<'_>> {
+    let negative_text = (text.strip_prefix(['-', '\u{2212}']).or_else(|| text.strip_suffix('-')))
+        .or_else(|| text.strip_prefix('(')?.strip_suffix(')'));
+    let number = negative_text.unwrap_or_else(|| text.strip_prefix('+').unwrap_or(text)).trim();
+    let (whole, fraction) = number.split_once(mark).unwrap_or((number, "0"));
+    let whole = join_groups(if whole.is_empty() && !number.is_empty() { "0" } else { whole })?;
+    is_digits(fraction).then(|| Number {
+        is_negative: negative_text.is_some(),
+        whole,
+        fraction: fraction.trim_end_matches('0'),
+        has_mark: number.contains(mark),
+    })
+}
+
+/// Removes the formula with which banks keep a long number as text.
+pub(super) fn strip_formula(text: &str) -> &str {
+    let unquoted_text = text.strip_prefix("=\"").and_then(|text| text.strip_suffix('"'));
+    unquoted_text.filter(|value| !value.contains('"')).unwrap_or(text)
+}
+
 impl Notation {
     /// Returns a signed amount in the smallest unit.
     pub(super) fn parse_amount(self, text: &str) -> anyhow::Result<i128> {
-        let negative_text =
-            (text.strip_prefix(['-', '\u{2212}']).or_else(|| text.strip_suffix('-')))
-                .or_else(|| text.strip_prefix('(')?.strip_suffix(')'));
-        let number = negative_text.unwrap_or_else(|| text.strip_prefix('+').unwrap_or(text)).trim();
-        let read_with_mark = |mark: char| {
-            let (whole, fraction) = number.split_once(mark).unwrap_or((number, "0"));
-            let whole =
-                join_groups(if whole.is_empty() && !number.is_empty() { "0" } else { whole })?;
-            is_digits(fraction)
-                .then(|| (whole, fraction.trim_end_matches('0'), number.contains(mark)))
-        };
         let marks = ['.', ',']
             .into_iter()
             .filter(|&mark| self.decimal_mark.is_none_or(|character| character == mark));
-        let mut readings = Vec::from_iter(marks.filter_map(read_with_mark));
+        let mut readings = Vec::from_iter(marks.filter_map(|mark| parse_number(text, mark)));
         readings.dedup();
-        let (whole, fraction, has_mark) = match &readings[..] {
+        let Number { is_negative, whole, fraction, has_mark } = match &readings[..] {
             [reading] => reading,
             [] => bail!("expected a number without a currency or an exponent, such as 1234.50"),
             _ => bail!(
@@ -95,7 +115,7 @@ impl Notation {
             .parse()
             .ok()
             .context("it exceeds 2^64 - 1 units")?;
-        Ok(if negative_text.is_some() { -i128::from(units) } else { units.into() })
+        Ok(if *is_negative { -i128::from(units) } else { units.into() })
     }
 
     /// Returns a date as the decimal number YYYYMMDD. It ignores a time of midnight.
