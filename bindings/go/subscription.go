@@ -16,6 +16,8 @@ type Subscription[T any] struct {
 	decode  decoder[[]T]
 	// The fetch that has started and whose result has not been returned.
 	fetch *Call[[]T]
+	// Whether that fetch repeats one whose timeout was not reported. Its own timeout is always reported.
+	isRetry bool
 	// The items that were fetched and not returned.
 	buffer []T
 }
@@ -58,11 +60,11 @@ func (subscription *Subscription[T]) Close() error {
 
 func (subscription *Subscription[T]) fillBuffer(ctx context.Context) error {
 	// A timeout that no read was waiting for may be from an outage that is over.
-	if fetch := subscription.fetch; fetch != nil {
+	if fetch := subscription.fetch; fetch != nil && !subscription.isRetry {
 		select {
 		case <-fetch.done:
 			if errors.Is(fetch.err, ErrorKindTimeout) {
-				subscription.fetch = nil
+				subscription.fetch, subscription.isRetry = nil, true
 			}
 		default:
 		}
@@ -79,7 +81,7 @@ func (subscription *Subscription[T]) fillBuffer(ctx context.Context) error {
 		case <-ctx.Done():
 		case <-subscription.fetch.done:
 			fetch := subscription.fetch
-			subscription.fetch, subscription.buffer = nil, fetch.result
+			subscription.fetch, subscription.isRetry, subscription.buffer = nil, false, fetch.result
 			if fetch.err != nil {
 				return fetch.err
 			}

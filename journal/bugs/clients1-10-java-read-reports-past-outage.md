@@ -5,4 +5,4 @@
 - **Cause:** The fetch of an earlier wait had continued, and had timed out unobserved. Go had the same code.
 - **Fix:** A read that begins after such a timeout starts a new fetch.
 - **Test:** The reproduction `clients1-10`. Go has no test of its own.
-- **Cost:** A caller that polls with short waits learns of an outage only if a fetch times out during one of them.
+- **Cost:** A caller that polls with short waits learns of an outage after two timeouts. See break2-clients-7.

@@ -130,9 +130,7 @@ pub(crate) fn subscribe_to_transfers(
         Some(timestamp) => export.skip_consumed_transfer(timestamp),
         None => export,
     };
-    // The position does not pass ops without transfers, because a restore may discard them.
-    let get_next_op = |_: &TransferExport| OpNumber(0);
-    Ok(Subscription::new(export, get_next_op, move |source| {
+    Ok(Subscription::new(export, TransferExport::get_next_op, move |source| {
         let future = fetch_from(source, TransferExport::next_batch);
         if !as_buffers {
             return Operation::new(future, |transfers, _| {

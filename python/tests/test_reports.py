@@ -103,6 +103,20 @@ def test_accounts_and_trial_balance_are_exact_at_a_past_op(ledger):
     assert asyncio.run(count_accounts()) == len(states)
 
 
+def test_export_of_accounts_ends_when_it_is_closed(ledger):
+    op = ledger.get_summary().op
+    with contextlib.closing(ledger.export_accounts(op)) as export:
+        pass
+    assert list(export) == []
+
+    async def list_after_close():
+        async with contextlib.aclosing(ledger.nonblocking.export_accounts(op)) as export:
+            pass
+        return [batch async for batch in export]
+
+    assert asyncio.run(list_after_close()) == []
+
+
 def test_export_of_accounts_continues_after_an_error_and_a_cancellation(ledger, ledger_cluster):
     op = ledger.get_summary().op
     blocking_export = ledger.with_timeout(0.2).export_accounts(op)

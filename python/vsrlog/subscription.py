@@ -63,11 +63,15 @@ class AsyncSubscription(Generic[T]):
         consumed_timestamp_ns: int | None,
         convert_row: Callable[[Any], T],
         owner: object,
+        *,
+        is_export: bool = False,
     ) -> None:
         self._subscribe = subscribe
         op, index = start if isinstance(start, tuple) else (start, 0)
         self._position = (op, index if consumed_timestamp_ns is None else index + 1)
         self._last_item: _NativeStart = (op, index, consumed_timestamp_ns, False)
+        self._awaited_op = 0
+        self._is_export = is_export
         self._convert_row = convert_row
         self._owner = owner
         self._source: _native.Subscription = subscribe(self._last_item)
@@ -104,7 +108,10 @@ class AsyncSubscription(Generic[T]):
         if self._is_fetch_incomplete:
             # A source that has returned no batch keeps its progress, its replica and its timeout.
             if (op := self._source.find_awaited_op()) is not None:
-                self._position = max(self._position, (op, 0))
+                self._awaited_op = op
+                # An export's position passes no op without transfers, which a restore may discard.
+                if not self._is_export:
+                    self._position = max(self._position, (op, 0))
             else:
                 self._source = self._subscribe(self._get_restart_arguments())
         self._is_fetch_incomplete = True
@@ -112,9 +119,10 @@ class AsyncSubscription(Generic[T]):
 
     def _get_restart_arguments(self) -> _NativeStart:
         op, _, timestamp_ns, _ = self._last_item
-        # The ops that the position has passed since that item may be trimmed.
-        if timestamp_ns is None or self._position[0] > op + 1:
-            return (*self._position, None, False)
+        start = max(self._position, (self._awaited_op, 0))
+        # The ops that the source has passed since that item may be trimmed.
+        if timestamp_ns is None or start[0] > op + 1:
+            return (*start, None, False)
         return self._last_item
 
     def _store_rows(self, rows: list[Any]) -> None:

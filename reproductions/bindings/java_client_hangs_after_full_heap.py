@@ -17,7 +17,9 @@ def check_calls():
     command = build_java_command("FullHeap", "-Xms32m", "-Xmx32m", "-XX:ActiveProcessorCount=4")
     with Cluster(BINARY_DIRECTORY / "vsrlog", 27160) as cluster:
         cluster.start_all()
-        result = read_result([*command, cluster.config_path, 10_000 if IS_CONTROL else 200_000])
+        # The program limits each append. Its 40 jobs cause thousands of full garbage collections.
+        arguments = [cluster.config_path, 10_000 if IS_CONTROL else 200_000]
+        result = read_result([*command, *arguments], timeout_s=800)
     return result.startswith("every append completed"), result
 
 

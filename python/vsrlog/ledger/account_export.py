@@ -22,6 +22,7 @@ class _AccountBatches:
         self._convert = partial(convert_account_batch, op)
         self._owner = owner
         self._batch_index = 0
+        self._is_closed = False
         self._lock = _native.WaiterLock()
 
     def _start_fetch(self) -> Call[BatchReply[AccountState] | None]:
@@ -34,9 +35,13 @@ class AsyncAccountExport(_AccountBatches):
     def __aiter__(self) -> Self:
         return self
 
+    async def aclose(self) -> None:
+        """End the iteration, as for a generator."""
+        self._is_closed = True
+
     async def __anext__(self) -> BatchReply[AccountState]:
         with self._lock.acquire_guard("export"):
-            batch = await self._start_fetch()
+            batch = None if self._is_closed else await self._start_fetch()
         if batch is None:
             raise StopAsyncIteration
         self._batch_index += 1
@@ -49,9 +54,13 @@ class AccountExport(_AccountBatches):
     def __iter__(self) -> Self:
         return self
 
+    def close(self) -> None:
+        """End the iteration, as for a generator."""
+        self._is_closed = True
+
     def __next__(self) -> BatchReply[AccountState]:
         with self._lock.acquire_guard("export"):
-            batch = self._start_fetch().wait()
+            batch = None if self._is_closed else self._start_fetch().wait()
         if batch is None:
             raise StopIteration
         self._batch_index += 1

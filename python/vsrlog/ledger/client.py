@@ -184,7 +184,12 @@ class AsyncLedgerClient(AsyncSession):
         arguments = (self._session, replica, allow_incomplete, False)
         subscribe = partial(_native.subscribe_to_transfers, *arguments)
         return AsyncSubscription(
-            subscribe, start, consumed_timestamp_ns, convert_exported_transfer, self._owner
+            subscribe,
+            start,
+            consumed_timestamp_ns,
+            convert_exported_transfer,
+            self._owner,
+            is_export=True,
         )
 
     def export_buffers(
@@ -204,6 +209,7 @@ class AsyncLedgerClient(AsyncSession):
             consumed_timestamp_ns,
             lambda row: ExportedBuffer(row[0], row[1], row[3]),
             self._owner,
+            is_export=True,
         )
 
     def find_op_at_time(self, timestamp_ns: int) -> Call[int]:

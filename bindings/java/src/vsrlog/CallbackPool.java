@@ -5,7 +5,7 @@ import java.util.Queue;
 
 /**
  * Threads that complete futures, and so run the callers' callbacks. A callback can block on anything, which no pool
- * can detect, so this one adds a thread whenever its queue has not advanced for {@link #STALL_TIMEOUT_MS}.
+ * can detect, so this one adds a thread every {@link #STALL_TIMEOUT_MS} while a task has been queued for that long.
  *
  * <p>It uses only monitors, because the locks and the executors of the JDK lose wakeups or threads if the heap is full.
  */
@@ -22,12 +22,13 @@ final class CallbackPool {
     private static final int PARALLELISM = Runtime.getRuntime().availableProcessors();
 
     /** Its monitor guards it and the counts. */
-    private final Queue<Runnable> tasks = new LinkedList<>();
+    private final Queue<QueuedTask> tasks = new LinkedList<>();
     private int workerCount;
     private int idleCount;
-    private long startedTaskCount;
     private final Object supervisorSignal = new Object();
     private boolean isSupervisorNeeded;
+
+    private record QueuedTask(Runnable task, long submitTimeNs) {}
 
     private CallbackPool() {
         Thread supervisor = new Thread(this::superviseWorkers, "vsrlog-callback-supervisor");
@@ -52,7 +53,7 @@ final class CallbackPool {
     /** If this throws, {@code task} is not queued. */
     void submitTask(Runnable task) {
         synchronized (tasks) {
-            tasks.add(task);
+            tasks.add(new QueuedTask(task, System.nanoTime()));
             tasks.notify();
             if (tasks.size() <= idleCount) {
                 return;
@@ -82,21 +83,21 @@ final class CallbackPool {
 
     /** Returns once an idle worker is available for each task. */
     private void addRequiredWorkers() {
-        for (long stalledTaskCount = -1; ; ) {
-            boolean needsWorker;
+        while (true) {
+            boolean hasAllCoreWorkers;
             synchronized (tasks) {
                 if (tasks.size() <= idleCount) {
                     return;
                 }
-                needsWorker = workerCount < PARALLELISM || (idleCount == 0 && startedTaskCount == stalledTaskCount);
-                stalledTaskCount = needsWorker ? -1 : startedTaskCount;
-                if (needsWorker) {
+                hasAllCoreWorkers = workerCount >= PARALLELISM;
+                long queueTimeNs = System.nanoTime() - tasks.element().submitTimeNs();
+                if (!hasAllCoreWorkers || (idleCount == 0 && queueTimeNs >= STALL_TIMEOUT_MS * 1_000_000)) {
                     new Worker().start();
                     workerCount++;
                     idleCount++;
                 }
             }
-            if (!needsWorker) {
+            if (hasAllCoreWorkers) {
                 delayRetry();
             }
         }
@@ -118,8 +119,7 @@ final class CallbackPool {
                 workerCount--;
                 return null;
             }
-            startedTaskCount++;
-            return tasks.remove();
+            return tasks.remove().task();
         }
     }
 

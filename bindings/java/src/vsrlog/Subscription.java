@@ -19,6 +19,8 @@ public final class Subscription<T> implements AutoCloseable {
     private final Codec.Decoder<List<T>> decoder;
     /** The fetch that has started and whose result has not been returned. */
     private CompletableFuture<List<T>> fetch;
+    /** Whether that fetch repeats one whose timeout was not reported. Its own timeout is always reported. */
+    private boolean isRetry;
 
     Subscription(Session session, Operation operation, Arguments arguments, Codec.Decoder<List<T>> decoder) {
         this.session = session;
@@ -33,7 +35,8 @@ public final class Subscription<T> implements AutoCloseable {
 
     /** Like {@link #nextBatch()}, but returns an empty list after {@code timeout}. */
     public List<T> nextBatch(Duration timeout) throws InterruptedException {
-        if (fetch == null || hasTimedOut(fetch)) {
+        if (fetch == null || (!isRetry && hasTimedOut(fetch))) {
+            isRetry = fetch != null;
             fetch = session.startCall(Operation.FETCH_BATCH, Arguments.builder().handle(handle).build(), decoder);
         }
         try {

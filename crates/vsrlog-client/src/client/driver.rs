@@ -31,6 +31,8 @@ use crate::clock::BootClock;
 use crate::peer_addresses::PeerAddresses;
 use crate::random::generate_unique_number;
 
+type DeletionFilter = fn(&[u8]) -> bool;
+
 /// After one replica has proved incompatible, the time that the others get to accept the client.
 const INCOMPATIBILITY_TIMEOUT: Duration = Duration::from_secs(1);
 /// While a replica with a host name is not connected, its address is checked this often.
@@ -77,6 +79,8 @@ struct State {
     required: Option<Option<ReplicaSet>>,
     /// Known from the first connection on.
     state_machine: Option<StateMachineName>,
+    /// The deletion filter of each state machine for which this client has a view, until the cluster's is known.
+    deletion_filters: Vec<(StateMachineName, DeletionFilter)>,
     /// The names that earlier calls require. Those that turn out wrong stay until the call has its error.
     required_names: BTreeMap<CallId, StateMachineName>,
     /// Whether a request has been answered, which shows that the client has found the live cluster.
@@ -136,6 +140,7 @@ impl Driver {
                 dialed: ReplicaSet::default(),
                 required: None,
                 state_machine: None,
+                deletion_filters: Vec::new(),
                 required_names: BTreeMap::new(),
                 has_reply: false,
                 local: None,
@@ -223,6 +228,11 @@ impl Driver {
     pub(super) fn identify_cluster(&self, name: StateMachineName) {
         self.update_state(|state, now| {
             state.state_machine = Some(name);
+            for (_, is_deletion) in
+                state.deletion_filters.drain(..).filter(|&(owner, _)| owner == name)
+            {
+                state.core.set_deletion_filter(is_deletion);
+            }
             state.required_names.retain(|_, required| *required != name);
             state.required_names.keys().for_each(|&id| state.core.cancel(now, id));
         });
@@ -238,9 +248,19 @@ impl Driver {
                 && self.lock_state().core.has_capacity(size)
     }
 
-    pub(super) fn set_deletion_filter(&self, is_deletion: fn(&[u8]) -> bool) {
-        if !self.process.is_inherited() {
-            self.lock_state().core.set_deletion_filter(is_deletion);
+    pub(super) fn set_deletion_filter(
+        &self,
+        required_name: Option<StateMachineName>,
+        is_deletion: DeletionFilter,
+    ) {
+        if self.process.is_inherited() {
+            return;
+        }
+        let mut state = self.lock_state();
+        match (required_name, state.state_machine) {
+            (Some(required), None) => state.deletion_filters.push((required, is_deletion)),
+            (Some(required), Some(actual)) if required != actual => {}
+            _ => state.core.set_deletion_filter(is_deletion),
         }
     }
 

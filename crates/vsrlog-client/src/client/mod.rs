@@ -111,9 +111,10 @@ impl Client {
 
     /// Tells this client and its clones which requests
     /// [free space](vsrlog_core::state_machine::StateMachine::frees_space). While full disks refuse the requests before
-    /// such a deletion, those fail as at their timeout, so that the deletion can proceed.
+    /// such a deletion, those fail as at their timeout, so that the deletion can proceed. After
+    /// [`Self::with_state_machine`], this has an effect only if the cluster has that state machine.
     pub fn set_deletion_filter(&self, is_deletion: fn(&[u8]) -> bool) {
-        self.owner.driver.set_deletion_filter(is_deletion);
+        self.owner.driver.set_deletion_filter(self.state_machine, is_deletion);
     }
 
     /// Submits a request, without waiting for the returned future to be polled. Requests execute at
