@@ -19,9 +19,11 @@ def check_restart():
     with vsrlog.LogClient.connect(cluster.config_path, timeout=3) as log:
         log.append(b"first")
         time.sleep(1)
-        cluster.arm_fault(0, "garbage" if IS_CONTROL else "all_unreadable", "/wal-", 1)
-        with contextlib.suppress(Exception):
+        # The replica may still be writing zeros to the next file of the log.
+        cluster.arm_fault(0, "garbage" if IS_CONTROL else "all_unreadable", "/wal-0000000001", 1)
+        with contextlib.suppress(vsrlog.Error):
             log.append(b"unacknowledged")
+            raise AssertionError("the fault has missed the write of the second record")
     wait_until(lambda: not cluster.is_running(0), 5, "the write did not start")
     print(cluster.read_event(0))
     for arguments in [], ["--discard-unreadable-tail"]:
