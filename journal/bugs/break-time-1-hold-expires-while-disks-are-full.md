@@ -4,11 +4,13 @@
 - **Symptom:** Full disks refused every post for longer than a hold's timeout. The hold had then expired, after a few seconds of service.
 - **Cause:** `LogTime::track_outage` saw a stall only without a clock quorum, or with an uncommitted entry. A primary that refuses requests appends
   nothing.
-- **Fix:** A refusal for lack of space is a stall while a timer is pending. During it, the primary appends a `TimeStep` only for a deletion, which
-  needs a current timestamp, and for a reset of log time.
-- **Rejected:** A stall without a pending timer, because a lower `--max-age` would then not count the time with full disks, and might free nothing. A
-  step for each refused request would use up the reserve.
-- **Test:** `time_with_full_disks_does_not_count_toward_a_timer`, and the reproduction `break-time-1`.
-- **Still open:** Any commit ends the stall, so closing sessions let a hold expire. A full primary also appends no step for a deletion, which is a regression.
-- **Cost:** With a pending timer, the time with full disks counts toward ages only after the grace period. Without one, it still counts toward the age
-  of a unique reference.
+- **Fix:** A refusal for lack of space is a stall. During it, the primary appends a `TimeStep` only for a deletion, which needs a current timestamp,
+  and for a reset of log time. The plain log is exempt: it has no timers, and setting its retention by age again is a documented way to free full disks.
+- **First attempt:** It was a stall only while a timer was pending, to spare that retention. The time then counted toward the age of a unique reference,
+  which could be paid twice. That attempt also had the bugs [break2-storage-1](break2-storage-1-open-hold-keeps-ledger-full.md) and
+  [break2-storage-3](break2-storage-3-commits-end-the-outage-of-full-disks.md).
+- **Rejected:** A step for each refused request would use up the reserve.
+- **Test:** `time_with_full_disks_does_not_count_toward_a_timer`, `time_with_full_disks_counts_toward_ages_only_if_the_state_machine_selects_that`,
+  `time_with_a_full_disk_counts_toward_a_retention_by_age`, and the reproduction `break-time-1`. That script filled the disks once, and often failed
+  in its setup because the replicas freed space. It now keeps them full.
+- **Cost:** Except in the plain log, the time with full disks counts toward `get_age` only after the grace period.

@@ -3,9 +3,6 @@
 A file of another program fills each data disk for longer than the hold's timeout. CONTROL=1 kills the replicas for that time instead.
 """
 
-import contextlib
-import os
-import shutil
 import time
 
 from holds_support import (
@@ -13,13 +10,14 @@ from holds_support import (
     STORAGE_SETTINGS,
     Cluster,
     connect_client,
+    free_disks,
+    keep_disks_full,
     report_failure,
     report_setup_error,
     run_reproduction,
 )
 
-TIMEOUT_S, OUTAGE_S = 24, 26
-FREE_BYTES = 2 << 20
+TIMEOUT_S, OUTAGE_S = 40, 42
 
 
 def main():
@@ -45,43 +43,15 @@ def main():
     post = Transfer(
         generate_transfer_id(), 0, 0, WHOLE_AMOUNT, 0, flags=POST_PENDING, pending_id=hold.id
     )
-    errors = set()
     if IS_CONTROL:
         cluster.kill_replicas()
         time.sleep(OUTAGE_S)
         outage_s = OUTAGE_S
         cluster.start_replicas()
     else:
-        for path in cluster.mount_points:
-            with (
-                open(f"{path}/other-program", "wb", buffering=0) as file,
-                contextlib.suppress(OSError),
-            ):
-                while shutil.disk_usage(path).free > FREE_BYTES:
-                    file.write(bytes(1 << 20))
-        while True:
-            try:
-                client.with_timeout(1).create_transfers(
-                    [Transfer(generate_transfer_id(), 3, 4, 1, 1) for _ in range(8000)]
-                )
-            except vsrlog.Error as error:
-                if "full" in str(error):
-                    break
-            if time.monotonic() - start_time > TIMEOUT_S / 2:
-                report_setup_error("the cluster still accepts writes")
-        outage_start = time.monotonic()
-        while time.monotonic() < outage_start + OUTAGE_S:
-            try:
-                client.with_timeout(1).create_transfers([post])
-                report_setup_error("a post committed on full disks")
-            except vsrlog.Error as error:
-                errors.add(str(error)[:80])
-                time.sleep(0.2)
-        outage_s = time.monotonic() - outage_start
+        outage_s = keep_disks_full(cluster, client, OUTAGE_S)
         view = cluster.get_metric(0, "vsrlog_view")
-        print(errors)
-        for path in cluster.mount_points:
-            os.remove(f"{path}/other-program")
+        free_disks(cluster)
     for _ in range(200):
         try:
             result = client.create_transfers([post]).results[0]
@@ -90,7 +60,8 @@ def main():
             time.sleep(0.05)
     service_s = time.monotonic() - start_time - outage_s
     if not IS_CONTROL and view != cluster.get_metric(0, "vsrlog_view"):
-        report_setup_error("a view change has ended the outage")
+        # A primary hands over if it is the last to get space. The post must succeed then too.
+        print("a view change has ended the outage")
     if service_s > TIMEOUT_S - 4:
         report_setup_error(f"the service time was {service_s:.1f} s")
     message = f"expected that a hold with timeout_s={TIMEOUT_S} can be posted after at most {service_s:.1f} s of service and {outage_s:.0f} s without any write; the post got {result.name}"

@@ -138,6 +138,10 @@ pub struct ProtocolConfig {
     /// The result of [`StateMachine::has_verified_logic`](crate::state_machine::StateMachine::has_verified_logic).
     #[serde(skip)]
     pub has_verified_logic: bool,
+    /// Whether the time in which requests are refused for lack of space is running time, instead of an outage. A replica
+    /// sets it for the plain log, which has no timers, and whose retention by age must be able to free full disks.
+    #[serde(skip)]
+    pub counts_time_with_full_disks: bool,
     /// Whether a replay is compared with the earlier results, and checkpoints are also taken at a shutdown and
     /// after a delay. A replica sets it unless its state machine
     /// [has fixed logic](crate::state_machine::StateMachine::has_fixed_logic). See `journal/replay-check.md`.
@@ -187,6 +191,7 @@ impl Default for ProtocolConfig {
             accepted_executable_op: 0,
             executable_id: 0,
             has_verified_logic: false,
+            counts_time_with_full_disks: false,
             checks_replay: false,
         }
     }

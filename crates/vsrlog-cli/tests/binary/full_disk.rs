@@ -1,6 +1,7 @@
 //! The plain log with the default configuration on small and full disks.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -84,6 +85,29 @@ fn full_cluster_restarts_changes_its_view_and_is_freed_by_a_trim() {
 
     send_signal(process_id, Signal::CONT);
     cluster.wait_until_ready(&processes, 3);
+}
+
+#[test]
+fn time_with_a_full_disk_counts_toward_a_retention_by_age() {
+    let (cluster, disks) = TestCluster::create_on_small_disks(&[DISK_SIZE_MIB]);
+    let _processes = cluster.start_replicas();
+    let start_time = Instant::now();
+    cluster.append_record("first");
+    wait_until("the disk stays full", || {
+        disks[0].fill().unwrap();
+        cluster.append_until_refused();
+        cluster.find_full_disk_status()
+    });
+    // Only the time from now on lets the first record reach this age.
+    let max_age = Duration::from_secs(start_time.elapsed().as_secs() + 3);
+    while start_time.elapsed() < max_age + Duration::from_secs(3) {
+        disks[0].fill().unwrap();
+        std::thread::sleep(Duration::from_millis(10));
+    }
+
+    cluster.run_client(&format!("retention --max-age {}s", max_age.as_secs()));
+
+    assert!(!cluster.read_output("tail").starts_with(b"first\n"));
 }
 
 #[test]

@@ -144,30 +144,96 @@ fn replay_after_a_restart_of_all_replicas_does_not_count_toward_a_timer() {
     });
 }
 
+/// Takes the free space of all disks, and returns whether a request still commits.
+fn try_request_without_free_space(cluster: &mut Cluster, client: ClientId) -> bool {
+    for replica in cluster.iter_replicas() {
+        let memory = cluster.get_disk(replica).get_memory();
+        memory.set_capacity(memory.count_used_bytes());
+    }
+    let options = CallOptions { request_size: 1 << 10, timeout: SECOND / 4, ..Default::default() };
+    let call = cluster.submit_request_with(client, options);
+    cluster.wait_for_result(call).is_ok()
+}
+
+/// Fills all disks, and calls `run_action` after each refused request for twice `DELAY`.
+fn keep_disks_full(
+    cluster: &mut Cluster,
+    client: ClientId,
+    mut run_action: impl FnMut(&mut Cluster),
+) {
+    let is_full = (0..1_000).any(|_| !try_request_without_free_space(cluster, client));
+    assert!(is_full, "the disks do not fill\n{cluster}");
+    let (view, end_time) = (cluster.get_status(A).view, cluster.get_time() + DELAY * 2);
+    while cluster.get_time() < end_time {
+        assert!(!try_request_without_free_space(cluster, client));
+        run_action(cluster);
+    }
+    assert_eq!(cluster.get_status(A).view, view);
+    assert_eq!(cluster.count_committed_entries(EntryKind::TimeStep), 0);
+    // An uncommitted entry would cause an outage by itself.
+    cluster.run_for(SECOND / 10);
+    assert_eq!(cluster.get_status(A).head.op, cluster.get_commit(), "{cluster}");
+}
+
+fn free_disks(cluster: &Cluster) {
+    for replica in cluster.iter_replicas() {
+        cluster.get_disk(replica).get_memory().set_capacity(u64::MAX);
+    }
+}
+
 #[test]
 fn time_with_full_disks_does_not_count_toward_a_timer() {
     assert_outage_extends_timer(|cluster, client, _| {
-        let options =
-            CallOptions { request_size: 64 << 10, timeout: SECOND / 4, ..Default::default() };
-        let has_committed = |cluster: &mut Cluster| {
-            for replica in cluster.iter_replicas() {
-                let memory = cluster.get_disk(replica).get_memory();
-                memory.set_capacity(memory.count_used_bytes());
-            }
-            let call = cluster.submit_request_with(client, options);
-            cluster.wait_for_result(call).is_ok()
-        };
-        assert!((0..1_000).any(|_| !has_committed(cluster)), "the disks do not fill\n{cluster}");
-        let (view, end_time) = (cluster.get_status(A).view, cluster.get_time() + DELAY * 2);
-        while cluster.get_time() < end_time {
-            assert!(!has_committed(cluster));
-        }
-        assert_eq!(cluster.get_status(A).view, view);
-        assert_eq!(cluster.count_committed_entries(EntryKind::TimeStep), 0);
-        for replica in cluster.iter_replicas() {
-            cluster.get_disk(replica).get_memory().set_capacity(u64::MAX);
-        }
+        keep_disks_full(cluster, client, |_| {});
+        free_disks(cluster);
     });
+}
+
+#[test]
+fn commits_on_full_disks_do_not_end_the_outage() {
+    assert_outage_extends_timer(|cluster, operator, _| {
+        let client = cluster.add_client();
+        // Full disks admit the registration of an operator.
+        keep_disks_full(cluster, client, |cluster| {
+            cluster.restart_client(operator);
+            cluster.submit_request(operator);
+        });
+        assert!(cluster.count_committed_entries(EntryKind::Register) >= 40, "{cluster}");
+        free_disks(cluster);
+    });
+}
+
+#[test]
+fn deletion_on_full_disks_gets_the_current_time() {
+    let (mut cluster, operator) = start_cluster(Some(DELAY));
+    let client = cluster.add_client();
+    keep_disks_full(&mut cluster, client, |_| {});
+    for _ in 0..2 {
+        cluster.run_for(SECOND / 10);
+        let start_time = cluster.get_wall_time(cluster.find_primary().unwrap());
+        let options = CallOptions { deletes_history: true, ..Default::default() };
+        let call = cluster.submit_request_with(operator, options);
+        let op = cluster.wait_for_reply(call).op;
+        assert!(cluster.get_committed_log()[op.0 as usize - 1].timestamp >= start_time);
+    }
+}
+
+#[test]
+fn time_with_full_disks_counts_toward_ages_only_if_the_state_machine_selects_that() {
+    for is_counted in [false, true] {
+        let mut options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+        options.protocol.counts_time_with_full_disks = is_counted;
+        let (mut cluster, client) = start_with_options(options.with_checkpoints());
+        let op = cluster.commit_request(client).op;
+        keep_disks_full(&mut cluster, client, |_| {});
+        free_disks(&cluster);
+        cluster.commit_request(client);
+        cluster.wait_for_convergence();
+        let age = cluster.get_entry_age(op);
+        let expected_range =
+            if is_counted { DELAY * 2..DELAY * 3 } else { Duration::ZERO..SECOND * 3 };
+        assert!(expected_range.contains(&age), "{age:?}");
+    }
 }
 
 #[test]

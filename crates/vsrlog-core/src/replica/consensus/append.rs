@@ -64,13 +64,15 @@ impl Replica {
         let context = create_context!(self);
         // Steps must not fill the log during an outage. No request is admitted beyond that op either.
         let can_step = batch.head.op < compute_last_allowed_op(&context, &self.state)
-            && !admission.is_reconfiguring()
-            && self.state.get_disk_space().has_space()
-            // A step for each refused request would use up the reserve.
-            && (!self.state.is_timer_awaiting_space()
-                || self.log_time.is_time_reset_due(&context)
-                || admission.has_queued_deletion(self.request_rules));
-        if let Some((timestamp, mark_time)) = time_step.filter(|_| can_step) {
+            && !admission.is_reconfiguring();
+        let space = self.state.get_disk_space();
+        // A step for each refused request would use up the reserve.
+        if let Some((timestamp, mark_time)) = time_step
+            && can_step
+            && (space.find_space_refusal().is_none()
+                || space.has_space() && self.log_time.is_time_reset_due(&context)
+                || !space.is_log_full() && admission.has_next_deletion(self.request_rules))
+        {
             if let Some(mark_time) = mark_time
                 && let Some(content) =
                     admission.poll_time_mark(&context, &self.state, &mut round, batch.head.op + 1)

@@ -172,10 +172,13 @@ impl Admission {
         !self.queue.is_empty() || !self.held.items.is_empty()
     }
 
-    pub(in crate::replica) fn has_queued_deletion(&self, rules: RequestRules) -> bool {
+    /// Returns whether a queued deletion is the next request of its session, and so no duplicate.
+    pub(in crate::replica) fn has_next_deletion(&mut self, rules: RequestRules) -> bool {
+        let Some(sessions) = &mut self.sessions else { return false };
         self.queue.iter().any(|(_, item)| {
-            matches!(item, QueueItem::Submission(Forwarded { identity, submission: Submission::Request(_, body), .. })
-                if is_deletion(rules.frees_space, *identity, body.get_bytes()))
+            let QueueItem::Submission(Forwarded { identity, .. }) = item else { return false };
+            item.find_next_body(sessions)
+                .is_some_and(|body| is_deletion(rules.frees_space, *identity, body.get_bytes()))
         })
     }
 

@@ -270,7 +270,9 @@ impl LogTime {
             || state.are_all_replays_unchecked(context)
         {
             Some(StallCause::Replay)
-        } else if state.is_timer_awaiting_space() {
+        } else if state.get_disk_space().find_space_refusal().is_some()
+            && !context.config.counts_time_with_full_disks
+        {
             Some(StallCause::NoSpace)
         } else {
             (context.consensus.get_head().op > commit).then_some(StallCause::UncommittedEntry)
@@ -314,12 +316,15 @@ impl LogTime {
         if advance_ns > running_ns.saturating_add(slack_ns) {
             return NextTimestamp::Step { time, mark_time: None };
         }
-        // Otherwise every batch of an outage would need a step.
-        if self.service_time.is_in_outage(now) && advance_ns <= max_offset_ns {
-            return NextTimestamp::Continuous(head_time);
-        }
+        let jitter_ns = match self.service_time.find_outage_cause(now) {
+            // Only a deletion gets the step, and it needs the current time.
+            Some(StallCause::NoSpace) => 0,
+            // Otherwise every batch of an outage would need a step.
+            Some(_) if advance_ns <= max_offset_ns => return NextTimestamp::Continuous(head_time),
+            _ => MAX_CLOCK_JITTER_NS,
+        };
         let service_ns = convert_to_ns(self.service_time.compute_duration(self.last_sample));
-        if advance_ns > service_ns.saturating_add(MAX_CLOCK_JITTER_NS) {
+        if advance_ns > service_ns.saturating_add(jitter_ns) {
             let mark_time = Timestamp(head_time.0 + service_ns);
             return NextTimestamp::Step { time, mark_time: (service_ns > 0).then_some(mark_time) };
         }

@@ -24,13 +24,15 @@ pub(super) enum StallCause {
     NoQuorum,
     /// It admits no request before it has applied the log, or no replica answers before its replay is checked.
     Replay,
-    /// It refuses requests for lack of space while a timer is pending.
+    /// It refuses requests for lack of space.
     NoSpace,
     UncommittedEntry,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Stall {
+    /// The cause at the last tick.
+    cause: StallCause,
     commit: OpNumber,
     started_at: Instant,
     /// A slow commit is an outage only beyond [`MIN_OUTAGE`], so that timers still run if every commit is slow.
@@ -54,9 +56,11 @@ impl ServiceTime {
         commit: OpNumber,
         cause: Option<StallCause>,
     ) {
-        // Entries commit during the check of a replay, but no client gets an answer.
-        let has_progressed =
-            |stall: Stall| stall.commit != commit && cause != Some(StallCause::Replay);
+        // Entries also commit during the check of a replay and on full disks, but ordinary requests get no answer.
+        let has_progressed = |stall: Stall| {
+            stall.commit != commit
+                && !matches!(cause, Some(StallCause::Replay | StallCause::NoSpace))
+        };
         if self.stall.is_some_and(|stall| cause.is_none() || has_progressed(stall)) {
             self.past_outage_duration = self.find_outage_duration(now).unwrap_or_default();
             self.stall = None;
@@ -64,7 +68,9 @@ impl ServiceTime {
         if let Some(cause) = cause {
             let outage_start =
                 if cause == StallCause::UncommittedEntry { now + MIN_OUTAGE } else { now };
-            let stall = self.stall.get_or_insert(Stall { commit, started_at: now, outage_start });
+            let stall =
+                self.stall.get_or_insert(Stall { cause, commit, started_at: now, outage_start });
+            stall.cause = cause;
             stall.outage_start = stall.outage_start.min(outage_start);
         }
     }
@@ -73,9 +79,9 @@ impl ServiceTime {
         self.stall.filter(|stall| now - stall.started_at >= MIN_OUTAGE)
     }
 
-    /// Returns whether an outage lasts at `now`.
-    pub(super) fn is_in_outage(&self, now: Instant) -> bool {
-        self.find_current_outage(now).is_some()
+    /// Returns the cause of the outage that lasts at `now`.
+    pub(super) fn find_outage_cause(&self, now: Instant) -> Option<StallCause> {
+        self.find_current_outage(now).map(|stall| stall.cause)
     }
 
     /// Returns the time in outages since the last timestamp, if there was any outage.

@@ -14,7 +14,6 @@ use std::time::Duration;
 use crate::entry::{Body, EntryContent, EntryKind};
 use crate::replica::action::Actions;
 use crate::replica::context::StepContext;
-use crate::replica::state::StateManager;
 use crate::replica::state::apply::ApplyFeed;
 use crate::replica::time::log_time::{LogTime, NextTimestamp};
 use crate::timer::{Deadline, PendingTimer};
@@ -136,15 +135,6 @@ impl TimerSchedule {
         }
         self.next_check_at = now + CHECK_INTERVAL;
         None
-    }
-}
-
-impl StateManager {
-    /// Returns whether a timer is pending while requests are refused for lack of space. That time is an outage, because no
-    /// request can prevent the timer. Without a timer it counts, so that a lower retention by age can free the disks.
-    pub(in crate::replica) fn is_timer_awaiting_space(&self) -> bool {
-        self.get_disk_space().find_space_refusal().is_some()
-            && self.get_apply_feed().find_pending_timer().is_some()
     }
 }
 
