@@ -131,11 +131,10 @@ impl<'a> DamageDetector<'a> {
         let Self { amount_index, decimal_mark, .. } = *self;
         self.decimal_mark =
             amount_index.and_then(|index| self.find_decimal_mark(&record[index])).or(decimal_mark);
-        if self.is_sum_trusted() {
-            return Ok(());
-        }
         self.check_quoted_lines(text, 1)?;
-        self.note_split_amount(line, record, text);
+        if !self.is_sum_trusted() {
+            self.note_split_amount(line, record, text);
+        }
         self.shortest_row = self.shortest_row.min((record.len(), line));
         let is_number = |cell| {
             ['.', ','].into_iter().any(|mark| parse_number(strip_formula(cell), mark).is_some())
@@ -251,12 +250,18 @@ impl<'a> DamageDetector<'a> {
             "it has no row after its header; if the file is intact, pass --assume-intact"
         );
         let (min_field_count, line) = self.shortest_row;
-        if min_field_count < self.max_field_count && self.amount_index.is_some() {
-            bail!(
-                "line {line}: it has fewer fields than another row, so a number may have moved into another column; add its empty fields, or, {}",
-                self.describe_override()
-            );
-        }
+        // A missing cell changes the sum only if the amount is the last required column.
+        let (is_shift_excluded, options) = match self.amount_index {
+            None => (true, ""),
+            Some(index) if index + 1 == self.following_index => {
+                (self.is_sum_trusted(), "--control-sum or --assume-intact")
+            }
+            Some(_) => (self.options.assumes_intact, "--assume-intact"),
+        };
+        ensure!(
+            is_shift_excluded || min_field_count >= self.max_field_count,
+            "line {line}: it has fewer fields than another row, so a number may have moved into another column; add its empty fields, or, if the file is intact, pass {options}"
+        );
         // A whole number is an ordinary value of each column that is read.
         let is_read = self
             .amount_index

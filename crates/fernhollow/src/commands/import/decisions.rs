@@ -109,10 +109,7 @@ async fn read_legacy_history(
     let times_ms = HashSet::from_iter(attempts.iter().map(|attempt| attempt.time_ms));
     let Some(first_time_ms) = times_ms.iter().min() else { return Ok(history) };
     let start_ns = first_time_ms.saturating_sub(MAX_ID_LEAD_MS).saturating_mul(1_000_000);
-    let mut export = match client.find_op_at_time(start_ns).await {
-        Err(LedgerError::FutureTime { .. }) => return Ok(history),
-        result => client.export_transfers(result?),
-    };
+    let mut export = client.export_transfers(client.find_export_start(start_ns).await?);
     let last_op = OpNumber(client.get_summary().await?.time.write_op);
     let indexes_by_key: HashMap<_, _> = file.list_legacy_keys().into_iter().zip(0..).collect();
     // The position of each key's latest decision, which replaces a decline of that key in an earlier attempt.

@@ -32,7 +32,11 @@ impl ImportFile {
     pub(super) fn new(kind: ImportKind, rows: Vec<ParsedRow<Transfer>>) -> Self {
         let mut hasher = blake3::Hasher::new();
         for row in &rows {
-            hasher.update(row.item.id.as_bytes());
+            let row_hash = match kind {
+                ImportKind::Transfers => row.item.id,
+                ImportKind::Balances => compute_row_hash(row.item),
+            };
+            hasher.update(row_hash.as_bytes());
         }
         let summary = FileSummary {
             kind,
