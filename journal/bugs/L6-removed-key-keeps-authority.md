@@ -6,7 +6,7 @@
 - **Cause:** A certificate names only an id. Replicas accepted memberships, removal notifications, dial requests and close codes from every id.
 - **Fix:** A verified replica records its own key with its epoch, and linked replicas exchange those records after the hello. Whoever knows a later epoch
   without the id revokes the key. The transport checks each connection before it uses a hello, a message or a close code, and again after each change of the
-  records. The file `replica-keys` keeps them across restarts. A removed id without a recorded key is refused as a whole until it is a member again.
+  records. The file `replica-keys` keeps them across restarts.
 - **Tests:** `removed_replica_with_a_later_epoch_stops_no_member`, `reused_id_and_address_admit_only_a_new_key`, and those of `revocation.rs`.
 - **Cost:** A machine that is added again needs a new key. Each epoch replaces one small file, outside the commit path. The wire version and the disk format
   stay, because release 0.2.0 reads neither the rest of the stream nor the file.
@@ -16,6 +16,7 @@
 | Design | Why not |
 |---|---|
 | Refuse every id that is no member | A voter that missed a replacement needs the membership from the new member. It also does nothing for a reused id. |
+| Refuse a removed id whose key is unknown | It was the first fix, and [lost data](break2-keys-1-former-sole-voter-refuses-members.md). |
 | Admit only the key that the membership names | A member may replace its key at any time, as with `certificate issue` or an authority of the operator's own. |
 | Revoked keys in the membership | It needs a wire version, a disk format and an activation, and clients of 0.2.0 decode memberships. Revocations only accumulate, so they need no consensus. |
 | An epoch in the certificate | Existing certificates and those of other authorities lack it, and no membership says when an id was reused. |

@@ -69,6 +69,15 @@ impl DirectoryMetadata {
         Ok(superblock.filter(|_| !files.has_current_format).map(|superblock| superblock.identity))
     }
 
+    /// Returns the owner of `disk` if release 0.2.0 was the last to write its superblock.
+    pub fn read_identity_of_earlier_release(
+        disk: &dyn Disk,
+    ) -> Result<Option<ReplicaIdentity>, StorageError> {
+        let (files, superblock) = read_superblock(disk)?;
+        let superblock = superblock.filter(|_| files.is_from_earlier_release);
+        Ok(superblock.map(|superblock| superblock.identity))
+    }
+
     /// Reads the metadata on `disk`, whose replica may be running. It never writes.
     pub fn read_from(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
         // The index comes second, because a checkpoint's chunks are synced before it is saved.

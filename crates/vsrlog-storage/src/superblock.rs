@@ -75,7 +75,7 @@ struct Header {
     shared_op: OpNumber,
     record_id: BootId,
     boot_record_count: u32,
-    /// Written as zero. Earlier releases stored arbitrary values.
+    /// Written as zero. Release 0.2.0 stored a hash of the file's identity, and earlier ones arbitrary values.
     unused: u32,
     /// Zero before version 4.
     shutdown_marker: DiskEvidence,
@@ -262,6 +262,8 @@ impl Superblock {
 pub(crate) struct SuperblockFiles {
     /// Whether `read_copies` found an intact copy of [`FORMAT_VERSION`], which earlier releases refuse.
     pub(crate) has_current_format: bool,
+    /// Whether the current copy that `read_copies` found has a value in [`Header::unused`].
+    pub(crate) is_from_earlier_release: bool,
     sequence: u64,
     block_counts: [usize; 2],
     /// The number of valid copies of `sequence` in each file.
@@ -288,9 +290,11 @@ impl SuperblockFiles {
                 else {
                     continue;
                 };
-                files.has_current_format |= Header::ref_from_prefix(blocks[first_block].as_bytes())
-                    .is_ok_and(|(header, _)| header.format_version == FORMAT_VERSION);
+                let (header, _) = Header::ref_from_prefix(blocks[first_block].as_bytes())
+                    .expect("a block holds a header");
+                files.has_current_format |= header.format_version == FORMAT_VERSION;
                 if sequence > files.sequence {
+                    files.is_from_earlier_release = header.unused != 0;
                     (files.sequence, files.current_copy_counts) = (sequence, [0; 2]);
                     current = Some(copy);
                 }

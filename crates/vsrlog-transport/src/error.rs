@@ -60,11 +60,6 @@ pub enum ConnectionError {
     PeerKeyRevoked { epoch: Epoch },
     #[error("the local key is that of a replica that was removed by epoch {epoch}")]
     OwnKeyRevoked { epoch: Epoch },
-    #[error(
-        "replica {0} was removed, and its key is unknown; if its id was reused, this replica needs \
-         the current configuration file or a connection to another member"
-    )]
-    RemovedPeer(ReplicaId),
     #[error("the peer has protocol version {0}, expected {lowest} to {highest}", lowest = PROTOCOL_VERSIONS.start(), highest = PROTOCOL_VERSIONS.end())]
     UnsupportedVersion(u16),
     #[error("the role of the certificate does not permit this connection")]
@@ -116,7 +111,6 @@ impl ConnectionError {
                 | Self::DuplicateReplica
                 | Self::PeerKeyRevoked { .. }
                 | Self::OwnKeyRevoked { .. }
-                | Self::RemovedPeer(_)
                 | Self::UnsupportedVersion(_)
                 | Self::RoleNotPermitted
         )

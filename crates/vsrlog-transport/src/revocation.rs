@@ -6,23 +6,19 @@
 //! arrival does not matter.
 //!
 //! A key without a record is admitted, because a replica that is behind must accept members that were added without
-//! its knowledge. The exception is the id of a removed replica that recorded no key, as under release 0.2.0.
-//! That id is refused until the membership has it again.
+//! its knowledge. For the same reason, an id is never refused as a whole: it may have been reused.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
-use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet};
+use vsrlog_core::types::{Epoch, ReplicaId};
 use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::certificates::{Credentials, Identity, KeyFingerprint};
 use crate::error::ConnectionError;
-
-/// A record with this key says when its id was a member, whichever key it had.
-const UNKNOWN_KEY: KeyFingerprint = [0; 32];
 
 /// A record on the wire and on disk.
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -64,15 +60,9 @@ pub struct ReplicaKeys {
     table: Mutex<KeyTable>,
     /// Changed only while `table` is locked.
     generation: AtomicU64,
-    configured_removals: ReplicaSet,
 }
 
 impl ReplicaKeys {
-    /// Creates a table without records. The configuration marks `configured_removals` as removed.
-    pub fn new(configured_removals: ReplicaSet) -> Self {
-        Self { configured_removals, ..Self::default() }
-    }
-
     /// Returns a number that increases with each change of the records or the membership.
     pub fn get_generation(&self) -> u64 {
         self.generation.load(Ordering::Acquire)
@@ -92,10 +82,25 @@ impl ReplicaKeys {
     /// that to this process, because an earlier membership may describe a previous owner of its id.
     pub fn record_own_key(&self, credentials: &Credentials, membership: &Membership) {
         let &Identity::Replica(own_id) = credentials.get_identity() else { return };
-        let keys = membership.iter_replicas().map(|id| (id, UNKNOWN_KEY));
+        let key = (own_id, credentials.get_key_fingerprint());
+        self.merge_record(&mut self.lock_table(), key, membership.get_epoch(), Epoch(0));
+    }
+
+    /// Cancels the last revocation of each member of `membership` that has recorded no later key. A release
+    /// without revocations has stored `membership`, and may have added those members again with their old keys.
+    pub fn reinstate_members(&self, membership: &Membership) {
         let mut table = self.lock_table();
-        for key in keys.chain([(own_id, credentials.get_key_fingerprint())]) {
-            self.merge_record(&mut table, key, membership.get_epoch(), Epoch(0));
+        for replica in membership.iter_replicas() {
+            let last_record = (table.records.iter())
+                .filter(|&(&(id, _), _)| id == replica)
+                .max_by_key(|(_, record)| record.member_epoch);
+            if let Some((&key, record)) = last_record
+                && record
+                    .find_revocation_epoch()
+                    .is_some_and(|epoch| epoch < membership.get_epoch())
+            {
+                self.merge_record(&mut table, key, membership.get_epoch(), Epoch(0));
+            }
         }
     }
 
@@ -127,35 +132,21 @@ impl ReplicaKeys {
         self.revoke_removed_keys(&mut table);
     }
 
-    /// Fails if the holder of `key` may be a removed replica with the id `replica`.
+    /// Fails if the holder of `key` is a removed replica with the id `replica`.
     pub(crate) fn check_key(
         &self,
         replica: ReplicaId,
         key: KeyFingerprint,
     ) -> Result<(), ConnectionError> {
-        let table = self.lock_table();
-        let find_epoch = |key| table.records.get(&(replica, key))?.find_revocation_epoch();
-        if let Some(epoch) = find_epoch(key) {
-            return Err(ConnectionError::PeerKeyRevoked { epoch });
-        }
-        let is_member = table.membership.as_ref().is_some_and(|value| value.contains(replica));
-        let removal_epoch = find_epoch(UNKNOWN_KEY)
-            .or(self.configured_removals.contains(replica).then_some(Epoch(0)));
-        let last_revocation_epoch = (table.records.iter())
-            .filter(|&(&(id, key), _)| id == replica && key != UNKNOWN_KEY)
-            .filter_map(|(_, record)| record.find_revocation_epoch())
-            .max();
-        match !is_member && removal_epoch > last_revocation_epoch {
-            true => Err(ConnectionError::RemovedPeer(replica)),
-            false => Ok(()),
-        }
+        let record = self.lock_table().records.get(&(replica, key)).copied();
+        let epoch = record.and_then(|record| record.find_revocation_epoch());
+        epoch.map_or(Ok(()), |epoch| Err(ConnectionError::PeerKeyRevoked { epoch }))
     }
 
     /// Returns whether `replica` is known to have had other keys, and not `key`. Its id may then have been reused.
     pub(crate) fn is_new_key(&self, replica: ReplicaId, key: KeyFingerprint) -> bool {
         let records = &self.lock_table().records;
-        !records.contains_key(&(replica, key))
-            && records.keys().any(|&(id, key)| id == replica && key != UNKNOWN_KEY)
+        !records.contains_key(&(replica, key)) && records.keys().any(|&(id, _)| id == replica)
     }
 
     fn revoke_removed_keys(&self, table: &mut KeyTable) {
@@ -220,7 +211,7 @@ mod tests {
     fn replica_that_is_behind_revokes_only_the_key_from_before_the_removal() {
         let (old_key, old_records) = create_records(REMOVED_ID, &create_membership(0, &[0, 1]));
         let (new_key, new_records) = create_records(REMOVED_ID, &create_membership(3, &[0, 1]));
-        let (keys, epoch) = (ReplicaKeys::new([REMOVED_ID].into_iter().collect()), Epoch(2));
+        let (keys, epoch) = (ReplicaKeys::default(), Epoch(2));
         keys.set_membership(&create_membership(epoch.0, &[0]));
         for records in [old_records, new_records] {
             keys.merge_records(&records);
@@ -232,17 +223,29 @@ mod tests {
     }
 
     #[test]
-    fn removed_id_without_a_known_key_is_refused_until_it_is_a_member() {
+    fn unknown_key_of_a_removed_id_is_admitted() {
         let (key, records) = create_records(ReplicaId(0), &create_membership(0, &[0, 1]));
-        let [configured, observed] =
-            [[REMOVED_ID].into_iter().collect(), ReplicaSet(0)].map(ReplicaKeys::new);
-        observed.merge_records(&records);
-        for keys in [configured, observed] {
-            keys.set_membership(&create_membership(2, &[0]));
-            let expected = Err(ConnectionError::RemovedPeer(REMOVED_ID));
-            assert_eq!(keys.check_key(REMOVED_ID, key), expected);
-            keys.set_membership(&create_membership(3, &[0, 1]));
-            assert_eq!(keys.check_key(REMOVED_ID, key), Ok(()));
+        let keys = ReplicaKeys::default();
+        keys.merge_records(&records);
+        keys.set_membership(&create_membership(2, &[0]));
+        assert_eq!(keys.check_key(REMOVED_ID, key), Ok(()));
+    }
+
+    #[test]
+    fn only_the_last_key_of_a_member_is_reinstated() {
+        let keys = ReplicaKeys::default();
+        let [first_key, last_key] = [0, 2].map(|epoch| {
+            let (key, records) = create_records(REMOVED_ID, &create_membership(epoch, &[0, 1]));
+            keys.merge_records(&records);
+            keys.set_membership(&create_membership(epoch + 1, &[0]));
+            key
+        });
+        let is_admitted = |key| keys.check_key(REMOVED_ID, key).is_ok();
+        for (epoch, ids, expected) in
+            [(2, &[0, 1][..], false), (4, &[0], false), (5, &[0, 1], true), (6, &[0, 1], true)]
+        {
+            keys.reinstate_members(&create_membership(epoch, ids));
+            assert_eq!([first_key, last_key].map(is_admitted), [false, expected], "{epoch}");
         }
     }
 }

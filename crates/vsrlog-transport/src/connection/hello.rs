@@ -132,9 +132,7 @@ pub(crate) fn encode_close(error: &ConnectionError, owner: &LinkOwner) -> (VarIn
                 .extend(owner.awaits_first_view.load(Ordering::Relaxed).then_some(FIRST_VIEW_FLAG));
             (CLOSE_HELLO_MISMATCH, reason.into())
         }
-        ConnectionError::RoleNotPermitted | ConnectionError::RemovedPeer(_) => {
-            (CLOSE_ROLE_NOT_PERMITTED, Bytes::new())
-        }
+        ConnectionError::RoleNotPermitted => (CLOSE_ROLE_NOT_PERMITTED, Bytes::new()),
         ConnectionError::PeerKeyRevoked { epoch } => {
             (CLOSE_ROLE_NOT_PERMITTED, Bytes::copy_from_slice(&epoch.0.to_le_bytes()))
         }

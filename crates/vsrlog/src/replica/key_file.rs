@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use vsrlog_core::types::{Checksum, ClusterId, ReplicaId};
+use vsrlog_storage::{DirectoryMetadata, FileDisk};
 use vsrlog_transport::ReplicaKeys;
 
 use crate::config::Config;
@@ -27,10 +28,9 @@ pub(super) struct KeyFile {
 
 impl KeyFile {
     pub(super) fn load_keys(config: &Config, replica: ReplicaId) -> Self {
-        let entries = (0..).map(ReplicaId).zip(&config.replicas);
-        let removed_ids = entries.filter(|(_, entry)| entry.is_removed).map(|(id, _)| id);
-        let keys = Arc::new(ReplicaKeys::new(removed_ids.collect()));
-        let path = config.replicas[replica.to_index()].data_directory.join(FILE_NAME);
+        let keys = Arc::new(ReplicaKeys::default());
+        let directory = &config.replicas[replica.to_index()].data_directory;
+        let path = directory.join(FILE_NAME);
         match fs::read(&path).and_then(|bytes| decode_file(&bytes, config.cluster_id)) {
             Ok(records) => keys.merge_records(&records),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -41,7 +41,18 @@ impl KeyFile {
             ),
         }
         let saved_generation = keys.get_generation();
-        Self { keys, path, cluster_id: config.cluster_id, saved_generation, retry_time: None }
+        // `Storage::open` reports an unreadable superblock. It also rewrites it, so the records are saved first.
+        if saved_generation > 0
+            && let Ok(disk) = FileDisk::open_unlocked(directory)
+            && let Ok(Some(identity)) = DirectoryMetadata::read_identity_of_earlier_release(&disk)
+            && identity.cluster == config.cluster_id
+        {
+            keys.reinstate_members(&identity.membership);
+        }
+        let mut file =
+            Self { keys, path, cluster_id: config.cluster_id, saved_generation, retry_time: None };
+        file.save_changes();
+        file
     }
 
     /// Replaces the file if the records have changed.

@@ -91,7 +91,7 @@ async fn voter_that_missed_the_reuse_of_a_higher_id_connects_to_its_new_owner() 
     let id = add_current_standby(&mut cluster, &operator).await;
     wait_until("the first voter has saved the keys of all four members", || {
         let metadata = cluster.get_data_directory(FIRST).join("replica-keys").metadata();
-        metadata.is_ok_and(|metadata| metadata.len() >= 32 + 8 * 41)
+        metadata.is_ok_and(|metadata| metadata.len() >= 32 + 4 * 41)
     })
     .await;
     cluster.stop_replica(FIRST).unwrap();

@@ -106,7 +106,10 @@ impl Replica {
 
     /// Handles the refusal of this replica's key, whose owner is no member of `epoch`.
     pub fn handle_key_revocation(&mut self, epoch: Epoch) {
-        self.record_removal(epoch);
+        // A peer that is behind must not stop a member of a later epoch.
+        if self.epochs.is_joining || epoch >= self.get_epoch() {
+            self.record_removal(epoch);
+        }
     }
 
     /// Returns the epoch of the replica's membership. It is cheap enough for every step.
