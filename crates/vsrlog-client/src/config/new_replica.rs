@@ -34,9 +34,9 @@ impl Config {
     /// [`Client::add_standby`](crate::Client::add_standby).
     ///
     /// An entry with that address is reused, so the call can be repeated. Otherwise the id is a new
-    /// one, or, after 15 replicas, the lowest one that `membership` has freed. An id that has an entry but is no member
-    /// may be that of a removed replica, whose key is revoked. Such an id, and one whose certificate is from an old
-    /// authority, gets a new key if the authority's key is on this machine.
+    /// one, or, after 15 replicas, the lowest one that `membership` has freed. Existing files of an id that is no member
+    /// may be those of a removed replica, whose key is revoked. If the authority's key is on this machine, they are
+    /// therefore replaced, unless this method has issued them for the same address, epoch and authority.
     pub fn add_replica(
         &mut self,
         location: ReplicaLocation,
@@ -73,14 +73,21 @@ impl Config {
             && config.iter_replicas().all(|(other_id, other)| other_id == id || other.key != *key);
         // An interrupted call leaves a key with a missing or empty certificate.
         let is_issued = fs::metadata(certificate).is_ok_and(|metadata| metadata.len() > 0);
-        let is_id_reused = index < self.replicas.len();
+        // No replica has had the key as a member while the epoch is the one of its issue.
+        let origin_comment = format!(
+            "# Issued for {} in epoch {} of cluster {}\n",
+            config.replicas[index].address,
+            membership.get_epoch(),
+            config.cluster_id
+        );
+        let is_unused =
+            fs::read_to_string(certificate).is_ok_and(|text| text.ends_with(&origin_comment));
         let can_replace_key = owns_key && config.authority_key.exists();
-        if !is_issued
-            || can_replace_key && (is_id_reused || config.has_old_authority(certificate)?)
-        {
-            let issued =
+        if !is_issued || can_replace_key && (!is_unused || config.has_old_authority(certificate)?) {
+            let mut issued =
                 CertificateAuthority::load(&config.authority_certificate, &config.authority_key)?
                     .issue_certificate(&Identity::Replica(id))?;
+            issued.certificate_pem += &origin_comment;
             if owns_key {
                 retire_file(certificate)?;
                 retire_file(key)?;

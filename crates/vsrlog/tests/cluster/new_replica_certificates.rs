@@ -45,6 +45,7 @@ async fn reused_id_gets_a_new_key_once() {
     let (replica, key) = add_replica(&cluster, &mut config, 15);
     assert_eq!(replica.key, removed[0].0.key);
     assert!(key != removed[0].1, "the new replica has the removed replica's key");
+    assert_eq!(add_replica(&cluster, &mut config, 15).1, key);
 
     let operator = cluster.connect_operator().await.unwrap();
     let membership = operator.add_standby(ReplicaId(1), Some(&replica.address), 0).await.unwrap();
@@ -53,21 +54,29 @@ async fn reused_id_gets_a_new_key_once() {
     assert_eq!(fs::read(&replica.key).unwrap(), key);
 }
 
-/// The entry has no `is_removed`, as after a removal through another copy of the file.
-#[test]
-fn entry_that_is_no_member_gets_a_new_key() {
+/// The entry has no `is_removed`, as after a removal through another copy of the file, or only the files remain.
+#[tokio::test(flavor = "multi_thread")]
+async fn entry_that_is_no_member_gets_a_new_key() {
     let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let operator = cluster.connect_operator().await.unwrap().with_history_loss_allowed();
     let mut config = cluster.get_config().clone();
-    let [removed_key, key] = [(); 2].map(|()| add_replica(&cluster, &mut config, 1).1);
-    assert!(key != removed_key, "the new replica has the removed replica's key");
+    let (replica, mut removed_key) = add_replica(&cluster, &mut config, 1);
+    for mut config in [config, cluster.get_config().clone()] {
+        operator.add_standby(ReplicaId(1), Some(&replica.address), 0).await.unwrap();
+        let membership = operator.remove_standby(ReplicaId(1)).await.unwrap();
+        let location = ReplicaLocation::new(&replica.address, 0);
+        config.add_replica(location, &membership, cluster.get_directory()).unwrap();
+        let key = fs::read(&replica.key).unwrap();
+        assert!(key != removed_key, "the new replica has the removed replica's key");
+        removed_key = key;
+    }
 }
 
-/// Only the files remain of the removed replica.
 #[test]
 fn key_that_a_rotation_has_locked_out_is_replaced() {
     let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
     let mut config = cluster.get_config().clone();
-    let (_, removed_key) = add_replica(&cluster, &mut config.clone(), 1);
+    let (_, removed_key) = add_replica(&cluster, &mut config, 1);
     [config.authority_certificate, config.authority_key] =
         ["new-authority.pem", "new-authority.key"].map(|name| cluster.get_directory().join(name));
     let authority = CertificateAuthority::generate().unwrap().to_pem();
