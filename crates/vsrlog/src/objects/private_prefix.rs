@@ -27,6 +27,11 @@ impl ObjectStorage {
         })
     }
 
+    /// Returns whether the directory `prefix` exists. A bucket has none.
+    pub(crate) fn has_prefix_directory(&self, prefix: &str) -> Result<bool, ObjectError> {
+        self.change_directory(prefix, Path::try_exists)
+    }
+
     /// Removes the permissions of other users from the existing directory `prefix`.
     pub(crate) fn restrict_prefix(&self, prefix: &str) -> Result<(), ObjectError> {
         self.change_directory(prefix, exclude_other_users)
@@ -57,12 +62,12 @@ impl ObjectStorage {
     }
 
     /// It does nothing for a bucket.
-    fn change_directory(
+    fn change_directory<T: Default + Send + 'static>(
         &self,
         prefix: &str,
-        change: impl FnOnce(&Path) -> io::Result<()> + Send + 'static,
-    ) -> Result<(), ObjectError> {
-        let Location::Directory(root) = &self.location else { return Ok(()) };
+        change: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ObjectError> {
+        let Location::Directory(root) = &self.location else { return Ok(T::default()) };
         let path = root.join(prefix);
         self.run_attempt("write", prefix, TIMEOUT, move |_, _| async move {
             tokio::task::spawn_blocking(move || change(&path)).await?.map_err(convert_io_error)

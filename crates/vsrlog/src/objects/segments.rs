@@ -72,16 +72,24 @@ impl SegmentObjects {
         self.has_marker()?.then_some(()).ok_or_else(create_error)
     }
 
+    /// Writes the marker. An existing directory keeps its owner and its group, on which the replicas may depend.
     pub(crate) fn write_marker(&self) -> Result<(), ObjectError> {
-        self.write_marker_like(".")
+        match self.storage.has_prefix_directory(&self.prefix)? {
+            true => self.write_private_marker(),
+            false => self.write_marker_like("."),
+        }
     }
 
     /// Writes the marker, and gives the objects the owner of those below `template_prefix`.
     pub(crate) fn write_marker_like(&self, template_prefix: &str) -> Result<(), ObjectError> {
+        self.write_private_marker()?;
+        self.storage.assign_owner(&self.prefix, template_prefix)
+    }
+
+    fn write_private_marker(&self) -> Result<(), ObjectError> {
         self.storage.sync_root_ancestors()?;
         self.storage.write_object(&self.get_marker_name(), Bytes::new())?;
-        self.storage.restrict_prefix(&self.prefix)?;
-        self.storage.assign_owner(&self.prefix, template_prefix)
+        self.storage.restrict_prefix(&self.prefix)
     }
 
     pub(crate) fn get_marker_name(&self) -> String {
