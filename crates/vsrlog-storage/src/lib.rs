@@ -85,6 +85,7 @@ pub use preparer::SegmentPreparer;
 pub use reader::{EntryLocation, LogReader};
 pub use reserve::RESERVE_DIRECTORY_NAME;
 pub use scrubber::Scrubber;
+pub use segment::RETIREMENT_DIRECTORY_NAME;
 pub use superblock::{FORMAT_VERSION, SUPERBLOCK_FILE_NAMES};
 pub use tail::discard_unreadable_tail;
 pub use usage::{BlockContent, UsedBlocks, list_history_blocks, list_used_blocks};

@@ -10,6 +10,10 @@ use crate::stamp::stamp_blocks;
 
 const FILE_NAME_PREFIX: &str = "wal-";
 
+/// A name that this release ignores, because no log has a segment 0. Earlier releases take it for a file of the log,
+/// so they cannot open a data directory that has a subdirectory with this name.
+pub const RETIREMENT_DIRECTORY_NAME: &str = "wal-0000000000";
+
 /// The size of one zero-filling write: 256 KiB occupies the device for as long as a WAL write does.
 pub(crate) const ZERO_WRITE_BLOCK_COUNT: u32 = 64;
 
@@ -40,7 +44,7 @@ pub(crate) fn format_segment_name(segment: u32) -> String {
 
 pub(crate) fn parse_segment_name(name: &str) -> Option<u32> {
     let segment = name.strip_prefix(FILE_NAME_PREFIX)?.parse().ok()?;
-    (format_segment_name(segment) == name).then_some(segment)
+    (segment > 0 && format_segment_name(segment) == name).then_some(segment)
 }
 
 /// Overwrites `blocks` of `segment` with zeros and stamps.

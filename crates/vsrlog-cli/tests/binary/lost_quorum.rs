@@ -43,12 +43,16 @@ fn replaced_directory_does_not_start_and_remains_a_source() {
     terminate_replica(&processes, 0);
     expect_error(build_force_command(&cluster, 50, &[0]).arg(cluster.get_directory()), "exists");
     assert_eq!(list_retirement_markers(directory), Vec::<PathBuf>::new());
+    // Release 0.2.0 fails to sync it.
+    let retirement_directory = directory.join("wal-0000000000");
+    assert!(!retirement_directory.exists());
 
     for _ in 0..2 {
         assert_eq!(read_new_cluster(1, &mut build_force_command(&cluster, 50, &[0])), "a\n");
         let (options, log) = (Default::default(), vsrlog::PlainLog::default());
         let result = vsrlog::Replica::start(&cluster.config, vsrlog::ReplicaId(0), options, log);
         assert!(result.is_err_and(|error| error.to_string().contains("has retired")));
+        assert!(retirement_directory.is_dir());
     }
 
     // The files of the new cluster may replace the old ones beside a marker.

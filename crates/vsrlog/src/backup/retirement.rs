@@ -2,6 +2,8 @@
 //!
 //! The marker is an empty file whose name has the ids of both clusters. It therefore needs no data block, cannot be
 //! torn, and has no effect on the files of another cluster that are later copied beside it.
+//!
+//! Releases up to 0.2.0 ignore the marker. The empty directory [`RETIREMENT_DIRECTORY_NAME`] stops them.
 
 use std::fs::{self, File};
 use std::io;
@@ -9,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{Access, AtFlags, CWD, accessat};
 use vsrlog_core::types::ClusterId;
-use vsrlog_storage::StorageError;
+use vsrlog_storage::{RETIREMENT_DIRECTORY_NAME, StorageError};
 
 use super::BackupError;
 use crate::files::sync_directory;
@@ -47,6 +49,13 @@ impl Retirement {
             let result = File::create_new(&path).and_then(|file| {
                 markers.0.push(path);
                 file.sync_all()?;
+                let path = directory.join(RETIREMENT_DIRECTORY_NAME);
+                match fs::create_dir(&path) {
+                    Ok(()) => markers.0.push(path.clone()),
+                    Err(cause) if cause.kind() == io::ErrorKind::AlreadyExists => {}
+                    Err(cause) => return Err(cause),
+                }
+                sync_directory(&path)?;
                 sync_directory(directory)
             });
             match result {
@@ -69,7 +78,9 @@ impl Markers {
 impl Drop for Markers {
     fn drop(&mut self) {
         // The error that caused the removal is the one to report.
-        self.0.iter().for_each(|path| drop(fs::remove_file(path)));
+        for path in &self.0 {
+            let _ = fs::remove_file(path).or_else(|_| fs::remove_dir(path));
+        }
     }
 }
 
