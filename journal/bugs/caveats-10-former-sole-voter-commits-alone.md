@@ -30,4 +30,15 @@ That start is attended, so it could be refused.
 Refusing every directory with new inodes would close the last row. It was not built: each move of a single replica would need `--trust-disk`, which teaches the operator to pass it after a restore too,
 and a file system whose inode numbers change at a mount would need an operator after each reboot.
 
+The argument holds for two voters as well: in the first run, both lose power at T and must resume unattended, and in the second both copies boot and reach only each other.
+
+Only a witness outside the restored machines can tell the runs apart, and each candidate fails in the first run or in the second:
+
+| Witness | Why not |
+|---|---|
+| The archive records each growth | A sole voter would have to wait while its archive is down, and most have none. |
+| A client presents the latest epoch that it has seen | A new client, or one that was restored with the machine, has seen none. |
+| A lease that expires, after which a start needs an operator | A power loss that outlasts the lease needs one too. |
+| A growth revokes the first voter's key | The copy and the clients that trust it never hear of the revocation. |
+
 A later epoch alone is not enough for the wait. A new standby or state machine version also starts one, and neither lets the others commit without this replica.

@@ -1,0 +1,45 @@
+"""power-8 in a container, which has no mount of the volume's parent. CONTROL=1 syncs that parent.
+
+With SYNCFS=1, the container also calls `syncfs` on the volume, which is all that it could do.
+"""
+
+import os
+import shlex
+
+from power_cluster import IS_CONTROL, Cluster, ProductFault, run_script, sync_path
+
+
+def check_container(file_system):
+    with Cluster(file_system, "vsrlog", 1) as cluster:
+        disk_path = file_system.get_disk_path("replica0")
+        source, target = disk_path / "volume", file_system.root / "container"
+        cluster.get_data_directory = lambda _: target / "data"
+        cluster.initialize_cluster("--in-place")
+        target.mkdir()
+        source.mkdir()
+        if IS_CONTROL:
+            sync_path(disk_path)
+
+        mount_point = disk_path if disk_path.is_mount() else disk_path.parent
+        commands = [f"mount --bind {source} {target}", f"umount -l {mount_point}"]
+        if os.environ.get("SYNCFS") == "1":
+            commands.append(f"sync --file-system {target}")
+        script = shlex.quote(" && ".join([*commands, 'exec "$0" "$@"']))
+        binary, launcher = cluster.binary, file_system.root / "launcher"
+        launcher.write_text(f'#!/bin/sh\nexec unshare --mount sh -c {script} {binary} "$@"\n')
+        launcher.chmod(0o755)
+        cluster.binary = launcher
+        cluster.start_replicas()
+        cluster.binary = binary
+
+        cluster.run_command("bootstrap")
+        cluster.run_command("append", "acknowledged")
+        cluster.cycle_power()
+        if not source.exists():
+            raise ProductFault(
+                "expected the volume to survive, but it is missing with its acknowledged record"
+            )
+    return "expected the volume to survive, and it did"
+
+
+run_script(check_container)
