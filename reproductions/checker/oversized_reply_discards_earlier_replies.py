@@ -4,6 +4,7 @@ EXAMPLE_DIR must hold `versioned_replies`. `CONTROL=1` makes the later reply 7 M
 """
 
 import os
+import signal
 import subprocess
 import time
 
@@ -31,8 +32,10 @@ def run_test():
     )
     print(file=client.stdin, flush=True)
     time.sleep(1.5)
+    # An orderly shutdown ends with a checkpoint.
+    stop_signal = signal.SIGTERM if os.environ.get("UNTYPED") else signal.SIGKILL
     for replica in cluster.replicas:
-        cluster.stop_replica(replica)
+        cluster.stop_replica(replica, stop_signal)
     cluster.set_links({})
     cluster.start_replicas()
     print(result := client.stdout.read())

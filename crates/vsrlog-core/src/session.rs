@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
+use serde::de::Error;
 use serde::{Deserialize, Serialize, Serializer};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -15,6 +16,7 @@ use crate::format::ViewParameters;
 use crate::types::{
     Checksum, ClientIdentity, OpNumber, RegistrationNonce, RequestNumber, SessionId,
 };
+use crate::value::{ValueError, decode_value, encode_value};
 
 /// The bytes charged for a retained reply in addition to its body.
 const REPLY_OVERHEAD_BYTES: usize = 64;
@@ -106,8 +108,8 @@ struct Session {
     active_at_units: u64,
     /// The replies to the consecutive requests that end with `last_request`.
     replies: VecDeque<RetainedReply>,
-    /// The unacknowledged replies before one that was too large, in ascending order. A checkpoint has no field for them,
-    /// and must equal that of release 0.2.0, so they are not replicated state.
+    /// The unacknowledged replies before one that was too large, in ascending order. The table's encoding must equal
+    /// that of release 0.2.0, so a checkpoint stores them in its attachment.
     #[serde(skip)]
     displaced_replies: Vec<(RequestNumber, RetainedReply)>,
 }
@@ -204,6 +206,32 @@ impl SessionTable {
             (id, Arc::new(Session { replies, displaced_replies, ..**session }))
         });
         Self { sessions: sessions.collect(), reply_bytes: 0, displaced_bytes: 0, ..*self }
+    }
+
+    /// Returns no bytes if there is no displaced reply.
+    pub(crate) fn encode_displaced_replies(&self) -> Result<Vec<u8>, ValueError> {
+        let replies: BTreeMap<_, _> = (self.sessions.iter())
+            .filter(|(_, session)| !session.displaced_replies.is_empty())
+            .map(|(id, session)| (id, &session.displaced_replies))
+            .collect();
+        if replies.is_empty() { Ok(Vec::new()) } else { encode_value(&replies, Vec::new()) }
+    }
+
+    /// Adds the result of [`encode_displaced_replies`](Self::encode_displaced_replies) to a decoded table.
+    pub(crate) fn restore_displaced_replies(&mut self, bytes: &[u8]) -> Result<(), ValueError> {
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        for (id, replies) in
+            decode_value::<BTreeMap<SessionId, Vec<(RequestNumber, RetainedReply)>>>(bytes)?
+        {
+            let session = self.sessions.get_mut(&id).map(Arc::make_mut);
+            let session = session.ok_or_else(|| ValueError::custom(SessionError::Missing(id)))?;
+            self.displaced_bytes +=
+                replies.iter().map(|(_, reply)| compute_charge(&reply.2)).sum::<usize>();
+            session.displaced_replies = replies;
+        }
+        Ok(())
     }
 
     pub(crate) fn record_tick(&mut self, units: u8) {
@@ -388,7 +416,6 @@ impl From<FirstFormatTable> for SessionTable {
 mod tests {
     use super::*;
     use crate::entry::{Body, Entry, EntryContent, EntryKind, LogHead};
-    use crate::value::{decode_value, encode_value};
 
     const SESSION: SessionId = SessionId(1);
 
@@ -436,11 +463,14 @@ mod tests {
         assert_eq!((find_reply(&table, 1), table.displaced_bytes), (None, 0));
     }
 
-    /// A known issue of untyped state machines.
     #[test]
-    #[should_panic(expected = "the checkpoint lacks the reply")]
     fn reply_before_an_oversized_one_survives_a_checkpoint() {
-        let table = decode_value(&encode_value(&create_table(), Vec::new()).unwrap()).unwrap();
-        assert!(find_reply(&table, 1).is_some(), "the checkpoint lacks the reply");
+        let original = create_table();
+        let mut table: SessionTable =
+            decode_value(&encode_value(&original, Vec::new()).unwrap()).unwrap();
+        table.restore_displaced_replies(&original.encode_displaced_replies().unwrap()).unwrap();
+        assert_eq!(find_reply(&table, 1), Some("first".into()));
+        record_reply(&mut table, 4, 3, Some("fourth"));
+        assert_eq!((table.displaced_bytes, table.encode_displaced_replies()), (0, Ok(Vec::new())));
     }
 }

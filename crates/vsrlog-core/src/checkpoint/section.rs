@@ -82,6 +82,11 @@ impl CheckpointWriter<'_> {
         Ok(())
     }
 
+    /// Replaces the [attachment](super::manifest), which replicas do not compare.
+    pub(crate) fn write_attachment(&mut self, bytes: &[u8]) -> Result<(), CheckpointError> {
+        self.manifest.write_attachment(&*self.get_previous().store, bytes)
+    }
+
     /// Makes replicas compare `digest` instead of the bytes of `section`, until that is written again.
     pub(crate) fn set_section_digest(&mut self, section: Section, digest: u64) {
         self.manifest.section_digests.insert(section, digest);

@@ -102,6 +102,10 @@ impl ExecutorState {
         if self.format != FIRST_FORMAT || self.op_gaps.find_last().is_some() {
             writer.set_format(CURRENT_FORMAT);
             writer.write_section(Section::Executor, self)?;
+            if self.format >= SIXTH_FORMAT {
+                let replies = self.sessions.encode_displaced_replies();
+                writer.write_attachment(&replies.map_err(CheckpointError::from_cause)?)?;
+            }
             if self.has_typed_replies {
                 writer.set_section_digest(Section::Executor, self.compute_digest()?);
             }
@@ -121,7 +125,13 @@ impl ExecutorState {
 
     pub(super) fn read_from(checkpoint: &Checkpoint) -> Result<Self, CheckpointError> {
         if !checkpoint.has_first_format(Section::Executor) {
-            return checkpoint.read_section(Section::Executor);
+            let mut state: Self = checkpoint.read_section(Section::Executor)?;
+            let replies = checkpoint.manifest.read_attachment(&*checkpoint.store)?;
+            state
+                .sessions
+                .restore_displaced_replies(&replies)
+                .map_err(CheckpointError::from_cause)?;
+            return Ok(state);
         }
         let state: FirstFormatState = checkpoint.read_section(Section::Executor)?;
         Ok(Self {
@@ -143,4 +153,85 @@ impl ExecutorState {
 /// Returns the format that the log had selected at the op of `checkpoint`.
 pub(crate) fn read_checkpoint_format(checkpoint: &Checkpoint) -> Result<u32, CheckpointError> {
     ExecutorState::read_from(checkpoint).map(|state| state.format)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::checkpoint::{Manifest, MemoryChunkStore};
+    use crate::entry::{Body, Entry, EntryContent, EntryKind};
+    use crate::format::ViewParameters;
+    use crate::session::{Registration, RequestState};
+    use crate::types::{RequestNumber, SessionId};
+
+    const SESSION: SessionId = SessionId(1);
+
+    /// Returns a state in which an oversized reply follows the unacknowledged `reply`.
+    fn create_state(reply: &Bytes) -> ExecutorState {
+        let mut state = ExecutorState { format: CURRENT_FORMAT, ..ExecutorState::default() };
+        let parameters =
+            ViewParameters { max_retained_reply_bytes: 32 << 20, ..Default::default() };
+        state.sessions.set_parameters(parameters);
+        let registration = Registration { nonce: 1.into(), owner: Default::default() };
+        state.sessions.register_session(SESSION, registration).unwrap();
+        for (number, reply) in (1_u16..).zip([Some(reply.clone()), None]) {
+            let content = EntryContent {
+                session: SESSION,
+                request_number: RequestNumber(number.into()),
+                unacknowledged_count: number,
+                ..EntryContent::new(EntryKind::Request, Body::new(Vec::new()))
+            };
+            let (epoch, view, timestamp) = Default::default();
+            let entry = Entry::new(&LogHead::default(), epoch, view, timestamp, content);
+            state.sessions.record_reply(entry.get_header(), Some(0), reply);
+        }
+        state
+    }
+
+    /// Writes the checkpoint after `previous`, and loads it from the store.
+    fn write_checkpoint(
+        previous: &Checkpoint,
+        state: &ExecutorState,
+        has_value: bool,
+    ) -> Checkpoint {
+        let mut writer = CheckpointWriter::new(previous);
+        if has_value {
+            writer.write_value(&7_u8).unwrap();
+        }
+        state.write_to(&mut writer).unwrap();
+        let (mut checkpoint, root) = writer.finish_checkpoint().unwrap();
+        let manifest = Manifest::load_from(&*checkpoint.store, root).unwrap();
+        assert_eq!(manifest, *checkpoint.manifest);
+        checkpoint.manifest = Arc::new(manifest);
+        checkpoint
+    }
+
+    fn find_first_reply(checkpoint: &Checkpoint) -> Option<Bytes> {
+        let state = ExecutorState::read_from(checkpoint).unwrap();
+        match state.sessions.find_request(SESSION, RequestNumber(1)) {
+            RequestState::Executed(reply) => Some(reply.2.clone()),
+            _ => None,
+        }
+    }
+
+    #[test]
+    fn checkpoint_keeps_the_reply_before_an_oversized_one_without_changing_its_digest() {
+        let initial = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
+        for (size, has_value) in [(0, true), (10, false), (3 << 20, true), (3 << 20, false)] {
+            let reply = Bytes::from(vec![7; size]);
+            let state = create_state(&reply);
+            let checkpoint = write_checkpoint(&initial, &state, has_value);
+            assert!(find_first_reply(&checkpoint) == Some(reply), "size={size}");
+
+            // This is the state of release 0.2.0, which discards that reply.
+            let earlier_state = checkpoint.read_section(Section::Executor).unwrap();
+            let earlier_checkpoint = write_checkpoint(&checkpoint, &earlier_state, has_value);
+            assert_eq!(find_first_reply(&earlier_checkpoint), None);
+            assert_eq!(checkpoint.manifest.get_digest(), earlier_checkpoint.manifest.get_digest());
+        }
+    }
 }
