@@ -169,6 +169,40 @@ macro_rules! define_release {
 define_release!(OldDeposits, OldDeposit);
 define_release!(NewDeposits, NewDeposit, bonus);
 
+/// A set that is serialized as a list in its iteration order.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Vec<u64>", into = "Vec<u64>")]
+struct ListedIds(HashSet<u64>);
+
+impl From<Vec<u64>> for ListedIds {
+    fn from(ids: Vec<u64>) -> Self {
+        Self(HashSet::from_iter(ids))
+    }
+}
+
+impl From<ListedIds> for Vec<u64> {
+    fn from(ids: ListedIds) -> Self {
+        Self::from_iter(ids.0)
+    }
+}
+
+impl TypedStateMachine for ListedIds {
+    const NAME: &'static str = "listed_ids";
+    type Request = u64;
+    type Reply = Self;
+    type Query = ();
+    type Answer = usize;
+
+    fn apply_request(&mut self, _: &ApplyContext, id: u64) -> Self {
+        self.0.insert(id);
+        self.clone()
+    }
+
+    fn answer_query(&self, (): ()) -> usize {
+        self.0.len()
+    }
+}
+
 /// An untyped queue of one-byte job ids. It enqueues the distinct ids of a request in the order of a `HashSet`,
 /// which differs in each process. With the environment variable `SORTED`, it sorts them.
 #[derive(Default)]
@@ -271,6 +305,7 @@ fn main() -> ExitCode {
         "wallet" => run_typed_service::<Wallet>(),
         "old_deposits" => run_typed_service::<OldDeposits>(),
         "new_deposits" => run_typed_service::<NewDeposits>(),
+        "listed_ids" => run_typed_service::<ListedIds>(),
         "queue" => run_service::<Queue>(run_untyped_client),
         name => panic!("SERVICE has the unknown value {name:?}"),
     }
