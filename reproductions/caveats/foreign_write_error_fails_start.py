@@ -27,7 +27,7 @@ def run_shell(command):
 def check_start():
     run_shell(
         "mkdir pool disk && mount -t tmpfs -o size=600m tmpfs pool && truncate -s 2G pool/image"
-        " && mkfs.ext4 -q -N 4096 -J size=16 -E nodiscard,lazy_itable_init=0,lazy_journal_init=0 pool/image"
+        " && mkfs.ext4 -q -N 8192 -J size=16 -E nodiscard,lazy_itable_init=0,lazy_journal_init=0 pool/image"
         " && fallocate -l 200M pool/image && mount -o loop pool/image disk"
     )
     os.environ["EXTRA_TOML"] = "segment_size_mib = 2"
@@ -39,6 +39,8 @@ def check_start():
     cluster.take_log_checkpoint()
     cluster.run_command("append", "second")
     cluster.stop_replicas([0], signal.SIGTERM)
+    # A start calls syncfs only for a directory with more than 4,096 files.
+    run_shell("cd disk/cluster/*/history && seq -f 'padding-%g' 4096 | xargs touch && sync -f .")
     if not IS_CONTROL:
         with open(join_path("disk", "other"), "wb") as file:
             file.write(bytes(700 << 20))

@@ -11,9 +11,18 @@ Expected: the replicas stop instead of saving the checkpoint, or all return the 
 """
 
 import json
+import re
 
 from cluster_fixture import IS_CONTROL, Cluster, SetupError, find_example, run_reproduction
 from typed_fixture import read_state, take_checkpoint
+
+
+def check_stop_reasons(cluster):
+    """Return a description if a replica has stopped for another reason than the order."""
+    for replica in cluster.list_stopped_replicas():
+        log = cluster.read_log(replica)
+        if IS_CONTROL or not re.search("checkpoint failed: .* in another order", log):
+            return f"replica {replica} stopped for another reason: {log[-1000:]}"
 
 
 def find_fault():
@@ -27,9 +36,9 @@ def find_fault():
             # An idle checkpoint can precede the explicit one.
             if IS_CONTROL or not cluster.list_stopped_replicas():
                 raise
-            return None
+            return check_stop_reasons(cluster)
         if not take_checkpoint(cluster):
-            return None
+            return check_stop_reasons(cluster)
         cluster.stop_replica(2)
         cluster.start_replica(2)
         cluster.wait_until_ready()

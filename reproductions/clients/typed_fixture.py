@@ -17,7 +17,14 @@ def list_checkpoint_ops(cluster):
 
 def take_checkpoint(cluster):
     """Return whether every running replica has written a new checkpoint."""
-    previous_op = max(list_checkpoint_ops(cluster), default=0)
+    previous_ops = wait_until(
+        lambda: cluster.list_stopped_replicas() or list_checkpoint_ops(cluster), 60
+    )
+    if cluster.list_stopped_replicas():
+        return False
+    if not previous_ops:
+        raise SetupError("no replica reported its checkpoint within 60 s")
+    previous_op = max(previous_ops)
     cluster.run_command("checkpoint", check=False)
 
     def is_finished():

@@ -5,7 +5,7 @@ Steps:
 2. Limit the link of the consumers' machine to RATE_MBIT_S (3), with a queue of 50 ms and no other fault.
 3. Run CONSUMER_COUNT (10) processes of `vsrlog tail` there for 40 s.
 
-Expected: no consumer fails, and together they print records at a third of the link's rate or more.
+Expected: at most MAX_FAILURE_COUNT (0) consumers fail, and together they print records at a third of the link's rate or more.
 CONTROL=1 runs one consumer on the link of 100 Mbit/s. Requires root.
 """
 
@@ -42,6 +42,6 @@ summary = (
     f"in {elapsed_s:.0f} s the link delivered {(cluster.get_delivered_bytes(node) - initial_bytes) / 1e6:.1f} MB, the consumers printed "
     f"{printed_bytes / 1e6:.1f} MB ({ratio:.1%} of its rate), and {failure_count} of {consumer_count} failed"
 )
-if failure_count or ratio < 1 / 3:
+if failure_count > int(os.environ.get("MAX_FAILURE_COUNT", 0)) or ratio < 1 / 3:
     report_failure(summary)
 print("PASS:", summary)

@@ -9,6 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 from holds_support import IS_CONTROL, STORAGE_SETTINGS, Cluster, report_failure, run_reproduction
 
+LIMIT_NAMES = ("max_holds", "max_references", "reference_age_s")
+
+
+def has_limits(usage, value):
+    return all(usage[name] == str(value) for name in LIMIT_NAMES)
+
 
 def main():
     cluster = Cluster(7400, STORAGE_SETTINGS)
@@ -30,14 +36,12 @@ def main():
             if usage != previous_usage:
                 report_failure(f"three commands were refused, but the limits are {usage}")
             cluster.run_checked("limits", *(word for option in options for word in option))
-            if json.loads(cluster.run_checked("limits", "--json"))["max_holds"] != str(value):
-                report_failure("a command with all three limits had no effect")
+            if not has_limits(usage := json.loads(cluster.run_checked("limits", "--json")), value):
+                report_failure(f"a command set all three limits to {value}, but they are {usage}")
             return "each command was refused, and one with all three limits took effect"
-        if any(
-            usage[name] != str(value) for name in ("max_holds", "max_references", "reference_age_s")
-        ):
+        if any(result.returncode for result in results) or not has_limits(usage, value):
             report_failure(
-                f"three commands set a limit to {value} each and exited with {[result.returncode for result in results]}, but the limits are {usage}"
+                f"three commands set a limit to {value} each and exited with {[result.returncode for result in results]}, and the limits are {usage}"
             )
     return "all changes took effect"
 

@@ -1,8 +1,7 @@
 """A running member with the last copies of the history must stay, also just after its restart.
 
 It needs the `vsrlog` wheel and numpy. The
-rates of transfers and restores are low at replica 0, so that a small ledger takes several seconds for each. Replica 1
-has the default rates, because its transfer rate also limits the verification before the removal.
+rates of transfers and restores are low, so that the copy of a small history outlasts a restart.
 
 1. A ledger moves from replica 0 to replica 1. `member replace` is interrupted while it waits for the history.
 2. Replica 0 restarts (left out with CONTROL=1).
@@ -13,11 +12,9 @@ Expected: `export` prints the first batch of transfers.
 """
 
 import os
-import re
 import shutil
 import signal
 import subprocess
-from pathlib import Path
 
 import numpy as np
 from support import (
@@ -55,14 +52,7 @@ def interrupt_replacement(cluster, address):
     for line in process.stdout:
         print(line, end="")
         if line.startswith("Replica 1 is a member"):
-            config_path = Path(cluster.directory, "default-rates.toml")
-            text, count = re.subn(
-                r"\w+_rate_mib_s = 16\b", "", Path(cluster.config_path).read_text()
-            )
-            if count != 2:
-                raise SetupError(f"cluster.toml has {count} low rates, expected 2")
-            config_path.write_text(text)
-            cluster.start_replica(1, config=config_path)
+            cluster.start_replica(1)
         elif "its promotion waits for" in line:
             process.terminate()
             process.wait()
@@ -123,6 +113,8 @@ def test():
             f"127.0.0.1:{port + 1}",
             "--timeout-ms",
             100_000,
+            # The low rates also pace the verification before the removal.
+            timeout_s=600,
             check=False,
             echo=True,
         ).returncode
