@@ -39,8 +39,11 @@ impl Path {
 
     /// Sends `count` large messages in each direction at once, and checks their arrival.
     fn exchange_messages(&self, count: u32) {
-        let create_message =
-            |number| create_prepare(TrafficClass::Replication, number, MESSAGE_SIZE);
+        self.exchange_messages_of_size(count, MESSAGE_SIZE);
+    }
+
+    fn exchange_messages_of_size(&self, count: u32, size: usize) {
+        let create_message = |number| create_prepare(TrafficClass::Replication, number, size);
         let messages: Vec<_> = (0..count).map(create_message).collect();
         for message in &messages {
             self.dialer.transport.send_to_replica(ReplicaId(1), message.clone());
@@ -116,7 +119,12 @@ fn saturated_connection_with_fragments_survives_loss_and_a_drop_of_the_mtu() {
         path.wait_for_mtu(1500);
         let count_fragmented = || path.dialer.transport.get_statistics().reassembled_packet_count;
         wait_until(|| {
-            path.exchange_messages(1);
+            // Fragments need 2 s without congestion or a late ACK, which a saturated path on a busy host never has.
+            // The first ACK after 1 s ends the congestion.
+            std::thread::sleep(Duration::from_millis(1_100));
+            path.exchange_messages_of_size(1, 1);
+            std::thread::sleep(Duration::from_millis(2_100));
+            path.exchange_messages(3);
             count_fragmented() >= 32
         });
 
