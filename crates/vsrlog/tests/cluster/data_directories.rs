@@ -14,8 +14,7 @@ use vsrlog::{
 
 use crate::fixture::{
     RequestCounter, assert_count, commit_requests, compute_checksums, create_client_options,
-    create_directory, create_without_idle_checkpoints, read_requests,
-    start_without_idle_checkpoints, wait_for_error, wait_until,
+    create_directory, read_requests, wait_for_error, wait_until,
 };
 
 const FIRST: ReplicaId = ReplicaId(0);
@@ -80,7 +79,7 @@ async fn nothing_is_acknowledged_into_a_deleted_moved_or_replaced_directory() {
         },
     ];
     for change_directory in changes {
-        let mut cluster = start_without_idle_checkpoints(1, RequestCounter::default);
+        let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
         let client = cluster.connect_client().await.unwrap();
         commit_requests(&client, 0, 3).await;
         change_directory(cluster.get_data_directory(FIRST));
@@ -146,7 +145,7 @@ async fn state_machines_that_differ_only_in_name_share_no_directory_and_no_clien
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn unnamed_directory_gets_a_name_only_from_a_state_machine_that_can_read_it() {
     for checkpoint_interval_bytes in [1 << 30, 1_000] {
-        let mut cluster = create_without_idle_checkpoints(1, Sum::<1>::default);
+        let mut cluster = TestCluster::create(1, Sum::<1>::default).unwrap();
         cluster.get_config_mut().protocol.checkpoint_interval_bytes = checkpoint_interval_bytes;
         cluster.start_stopped_replicas().unwrap();
         let client = TypedClient::<Sum<1>>::new(cluster.connect_client().await.unwrap());
@@ -190,7 +189,7 @@ async fn unnamed_plain_log_is_refused_by_a_state_machine_without_a_validator() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn unnamed_typed_service_is_refused_by_a_state_machine_without_a_validator() {
-    let mut cluster = start_without_idle_checkpoints(1, Sum::<1>::default);
+    let mut cluster = TestCluster::start(1, Sum::<1>::default).unwrap();
     let client = TypedClient::<Sum<1>>::new(cluster.connect_client().await.unwrap());
     for amount in [1, 2] {
         client.submit(&amount).await.unwrap();
@@ -266,7 +265,7 @@ async fn replacement_with_another_state_machine_stops_and_leaves_its_directory_u
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn clone_of_a_running_replica_stops_and_the_original_keeps_its_connections() {
-    let cluster = start_without_idle_checkpoints(3, RequestCounter::default);
+    let cluster = TestCluster::start(3, RequestCounter::default).unwrap();
     let client = cluster.connect_client().await.unwrap();
     commit_requests(&client, 0, 3).await;
     for (id, is_copy, has_own_address) in [(0, true, true), (1, false, true), (2, true, false)] {

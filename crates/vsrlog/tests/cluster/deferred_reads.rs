@@ -9,9 +9,7 @@ use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{ApplyContext, Checkpoint, CheckpointError, ReadJob, Snapshot, StateMachine};
 use vsrlog::{CallError, ClientError, RejectionReason, ReplicaError, ReplicaId};
 
-use crate::fixture::{
-    create_client_options, start_without_idle_checkpoints, wait_for_error, wait_until,
-};
+use crate::fixture::{create_client_options, wait_for_error, wait_until};
 
 #[derive(Default)]
 struct JobControl {
@@ -74,7 +72,7 @@ impl StateMachine for Counter {
 fn start_cluster() -> (TestCluster<Counter>, Arc<JobControl>) {
     let counter = Counter::default();
     let control = Arc::clone(&counter.control);
-    (start_without_idle_checkpoints(1, move || counter.clone()), control)
+    (TestCluster::start(1, move || counter.clone()).unwrap(), control)
 }
 
 #[tokio::test]

@@ -4,13 +4,12 @@ use vsrlog::testing::{TestCluster, find_free_address};
 use vsrlog::{ReplicaId, Role, Wait};
 
 use crate::fixture::{
-    RequestCounter, assert_count, commit_requests, create_client_options,
-    create_without_idle_checkpoints, get_count,
+    RequestCounter, assert_count, commit_requests, create_client_options, get_count,
 };
 
 #[test]
 fn local_client_needs_no_route_to_its_replica() {
-    let mut cluster = create_without_idle_checkpoints(1, RequestCounter::default);
+    let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
     // Nothing listens on the address that clients dial.
     let listen_address = find_free_address().unwrap().to_string();
     cluster.get_config_mut().replicas[0].listen_address = Some(listen_address);

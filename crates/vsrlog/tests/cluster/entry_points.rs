@@ -82,7 +82,8 @@ impl PinnedClient {
         select: fn(Payload, &Payload) -> Option<T>,
     ) -> T {
         let (epoch, view) = Default::default();
-        let message = Message { epoch, view, sender: CLIENT, receiver: self.entry_point, payload };
+        let mut message =
+            Message { epoch, view, sender: CLIENT, receiver: self.entry_point, payload };
         let exchange = async {
             loop {
                 self.transport.send_to_replica(self.entry_point, message.clone());
@@ -91,6 +92,10 @@ impl PinnedClient {
                     if let Some(value) = select(answer, &message.payload) {
                         return value;
                     }
+                }
+                // Only a retry gets the reply to a request that executed during the check of a replay.
+                if let Payload::Request(request, _) = &mut message.payload {
+                    request.retry_count = 1;
                 }
             }
         };
@@ -110,11 +115,8 @@ impl PinnedClient {
             _ => None,
         });
         let (session, number, acknowledged) = (session.await, RequestNumber(1), RequestNumber(0));
-        // Only a retry gets the reply to a request that executed during the check of a replay.
-        let request = Payload::Request(
-            Request { retry_count: 1, ..Request::new(session, number, acknowledged) },
-            Body::new(request),
-        );
+        let request =
+            Payload::Request(Request::new(session, number, acknowledged), Body::new(request));
         let body = self.send_payload(request, |answer, sent| match (answer, sent) {
             (Payload::Reply(reply, body), Payload::Request(sent, _)) => {
                 (reply.session == sent.session).then_some(body)

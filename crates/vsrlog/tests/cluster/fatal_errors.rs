@@ -15,8 +15,7 @@ use vsrlog::{
 use vsrlog_storage::SUPERBLOCK_FILE_NAMES;
 
 use crate::fixture::{
-    RequestCounter, assert_count, commit_requests, create_without_idle_checkpoints, get_count,
-    start_without_idle_checkpoints, wait_for_error, wait_until,
+    RequestCounter, assert_count, commit_requests, get_count, wait_for_error, wait_until,
 };
 
 /// Only a request of this size causes a checkpoint.
@@ -140,7 +139,7 @@ impl Disk for FaultyDisk {
 
 /// Starts a cluster whose replica 0 has a faulty disk.
 fn start_with_faulty_disk(replica_count: u8) -> (TestCluster<RequestCounter>, FaultSwitch) {
-    let mut cluster = create_without_idle_checkpoints(replica_count, RequestCounter::default);
+    let mut cluster = TestCluster::create(replica_count, RequestCounter::default).unwrap();
     cluster.get_config_mut().protocol.checkpoint_interval_bytes = CHECKPOINT_INTERVAL_BYTES;
     let fault = FaultSwitch::default();
     let options = create_faulty_options(cluster.get_data_directory(ReplicaId(0)), &fault);
@@ -287,7 +286,7 @@ async fn panic_in_apply_names_the_op_and_a_fixed_machine_resumes() {
 
 #[tokio::test]
 async fn panic_in_read_names_the_method() {
-    let mut cluster = start_without_idle_checkpoints(1, PanickingMachine::default);
+    let mut cluster = TestCluster::start(1, PanickingMachine::default).unwrap();
     let client = cluster.connect_client().await.unwrap();
     let op = client.submit("").await.unwrap().op;
     let call = client.read("query");

@@ -14,8 +14,7 @@ use vsrlog::{
 };
 
 use crate::fixture::{
-    RequestCounter, commit_requests, create_client_options, get_count,
-    start_without_idle_checkpoints, wait_until,
+    RequestCounter, commit_requests, create_client_options, get_count, wait_until,
 };
 
 /// Reached by calls that must not succeed.
@@ -194,7 +193,7 @@ fn subscription_is_a_stream_that_continues_after_a_timeout() {
 
 #[tokio::test]
 async fn read_is_repeated_after_it_was_not_polled_for_its_whole_timeout() {
-    let cluster = start_without_idle_checkpoints(1, RequestCounter::default);
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
     let client = cluster.connect_client().await.unwrap();
     let (op, timeout) = (client.submit("").await.unwrap().op, std::time::Duration::from_secs(5));
     let mut read = std::pin::pin!(client.with_timeout(timeout).read_at(None, op + 1, ""));

@@ -8,7 +8,7 @@ use vsrlog::testing::TestCluster;
 use vsrlog::{ApplyContext, Checkpoint, CheckpointError, ReplicaId, Snapshot, StateMachine};
 use vsrlog::{LogClient, OpNumber, PlainLog};
 
-use crate::fixture::{start_without_idle_checkpoints, wait_until};
+use crate::fixture::wait_until;
 
 /// Records the first byte of each request and query. The query `b` blocks until it is released.
 #[derive(Clone, Default)]
@@ -49,7 +49,7 @@ impl StateMachine for CallRecorder {
 async fn request_and_another_reader_overtake_a_flood_of_reads() {
     let recorder = CallRecorder::default();
     let machine = recorder.clone();
-    let cluster = start_without_idle_checkpoints(1, move || machine.clone());
+    let cluster = TestCluster::start(1, move || machine.clone()).unwrap();
     let flooder = cluster.connect_client().await.unwrap();
     let other = cluster.connect_client().await.unwrap();
     let first_op = other.submit("s").await.unwrap().op;

@@ -70,6 +70,10 @@ async fn assert_consent_is_required(directory: &Path) {
         config.protocol.accepted_executable_op = last_op.0 - 1;
         assert_eq!(start_expecting_refusal(&config), last_op);
         config.protocol.accepted_executable_op = last_op.0;
+        // This crash may precede the write that records the executable.
+        let replica = start_with_fee(&config, 0);
+        assert_eq!(get_count(&connect_client(&config).await.read("").await.unwrap()), 100);
+        drop(replica);
         assert_eq!(read_total(&config, 0).await, 100);
         assert_eq!(read_total(&load_config(name), 0).await, 100);
     }

@@ -10,10 +10,7 @@ use vsrlog::{
     TypedClient, TypedStateMachine, decode_input, decode_output, encode_input,
 };
 
-use crate::fixture::{
-    create_client_options, create_without_idle_checkpoints, start_without_idle_checkpoints,
-    wait_for_error, wait_until,
-};
+use crate::fixture::{create_client_options, wait_for_error, wait_until};
 
 /// Adds numbers, and replies with the sum.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -170,7 +167,7 @@ async fn check_changed_request_type<R>(expected_cause: &str)
 where
     R: PartialEq + Serialize + DeserializeOwned + Send + 'static,
 {
-    let mut cluster = start_without_idle_checkpoints(1, Count::<u64>::default);
+    let mut cluster = TestCluster::start(1, Count::<u64>::default).unwrap();
     let client = TypedClient::<Count<u64>>::new(cluster.connect_client().await.unwrap());
     let first_op = client.submit(&2).await.unwrap().op;
     client.submit(&4).await.unwrap();
@@ -199,7 +196,7 @@ async fn changed_request_type_stops_the_replica_and_loses_nothing() {
 
 #[tokio::test]
 async fn invalid_requests_get_errors_and_stop_no_replica() {
-    let mut cluster = start_without_idle_checkpoints(3, Count::<Divisor>::default);
+    let mut cluster = TestCluster::start(3, Count::<Divisor>::default).unwrap();
     let primary = cluster.get_replica(cluster.wait_until_ready().unwrap());
     let local_client = primary.connect_client(create_client_options()).unwrap();
     let client = TypedClient::<Count<Divisor>>::new(cluster.connect_client().await.unwrap());
@@ -230,7 +227,7 @@ async fn invalid_requests_get_errors_and_stop_no_replica() {
 
 #[tokio::test]
 async fn new_variant_is_refused_until_its_version_is_active() {
-    let mut cluster = create_without_idle_checkpoints(3, || NewerSum);
+    let mut cluster = TestCluster::create(3, || NewerSum).unwrap();
     let (old_id, options) = (ReplicaId(2), ReplicaOptions::default());
     cluster.start_replica_with(old_id, options, Count::<Request>::default()).unwrap();
     cluster.start_stopped_replicas().unwrap();

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use vsrlog::testing::TestCluster;
 use vsrlog::{ApplyContext, FatalError, ReplicaError, ReplicaId, TypedClient, TypedStateMachine};
 
-use crate::fixture::{start_without_idle_checkpoints, wait_for_error, wait_until};
+use crate::fixture::{wait_for_error, wait_until};
 
 const REPLICA: ReplicaId = ReplicaId(0);
 
@@ -108,7 +108,7 @@ async fn state_that_does_not_deserialize_is_never_saved() {
         debits: u64,
         credits: u64,
     }
-    let mut cluster = start_without_idle_checkpoints(1, Table::<WithoutDefault>::default);
+    let mut cluster = TestCluster::start(1, Table::<WithoutDefault>::default).unwrap();
     let client = cluster.connect_client().await.unwrap();
     TypedClient::<Table<WithoutDefault>>::new(client.clone()).submit(&(1, None)).await.unwrap();
     cluster.stop_all_replicas().unwrap();
@@ -157,7 +157,7 @@ impl TypedStateMachine for LastAmount {
 
 #[tokio::test]
 async fn ambiguous_untagged_variant_is_an_error_in_a_request_an_answer_and_a_checkpoint() {
-    let mut cluster = start_without_idle_checkpoints(1, LastAmount::default);
+    let mut cluster = TestCluster::start(1, LastAmount::default).unwrap();
     let client = TypedClient::<LastAmount>::new(cluster.connect_client().await.unwrap());
     client.submit(&Amount::Wide(u64::MAX)).await.unwrap();
     let error = client.submit(&Amount::Wide(1)).await.unwrap_err();
