@@ -2,6 +2,7 @@
 
 use vsrlog_core::{Divergence, FatalError, TraceEvent, WaitReason};
 use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, Nondeterminism, Stage};
+use vsrlog_storage::SUPERBLOCK_FILE_NAMES;
 
 fn start_three_replicas() -> Cluster {
     Cluster::start(ClusterOptions { zones: vec![0, 1, 2], ..Default::default() }.with_checkpoints())
@@ -137,4 +138,38 @@ fn quorum_waits_for_a_chunk_whose_only_intact_copy_is_on_a_stopped_replica() {
     cluster.restart_replica(B);
 
     cluster.wait_for_reply(blocked_call.unwrap());
+}
+
+/// Seed 8020730 of release 0.2.0. The replay of C would recompute the chunks, but C fetches a checkpoint instead.
+#[test]
+#[should_panic(expected = "no replica recomputes a chunk from its whole log")]
+fn chunk_without_an_intact_copy_is_recomputed_from_a_whole_log() {
+    let mut options =
+        ClusterOptions { zones: vec![0, 1, 2], ..Default::default() }.with_checkpoints();
+    (options.protocol.checks_replay, options.storage.log_retention) = (true, 1 << 30);
+    let mut cluster = Cluster::start(options);
+    let client = cluster.add_client();
+    let [old_chunks, chunks] = [(); 2].map(|()| {
+        (0..8).for_each(|_| _ = cluster.commit_checkpoint(client, &[A, B, C]));
+        cluster.list_checkpoint_chunks(&cluster.get_status(A).checkpoint)
+    });
+    // A restarted peer has no digests with which C could confirm the earlier checkpoints of its replay.
+    [A, B].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    cluster.wait_for_convergence();
+    for id in chunks.into_iter().filter(|id| old_chunks.contains(id)) {
+        assert!([A, B, C].into_iter().all(|replica| cluster.corrupt_chunk(replica, id)));
+    }
+    cluster.crash_replica(C);
+    for name in SUPERBLOCK_FILE_NAMES {
+        cluster.get_disk(C).get_memory().remove_file(name);
+    }
+    cluster.restart_replica(C);
+    assert_eq!(cluster.get_status(C).trimmed_op.0, 0);
+
+    let timeout = cluster.get_suspicion_timeout() * 1000;
+    for _ in 0..256 {
+        let call = cluster.submit_request(client);
+        let is_answered = cluster.run_until(timeout, |cluster| cluster.get_result(call).is_some());
+        assert!(is_answered, "no replica recomputes a chunk from its whole log\n{cluster}");
+    }
 }

@@ -76,11 +76,19 @@ fn decode_path(field: &[u8]) -> PathBuf {
 pub(crate) fn sync_all_paths(directory: &Path) -> io::Result<()> {
     let mut paths = Vec::new();
     list_paths(directory, &mut paths)?;
+    sync_paths(&paths, || Ok(rustix::fs::syncfs(File::open(directory)?)?), sync_path)
+}
+
+fn sync_paths(
+    paths: &[PathBuf],
+    sync_file_system: impl FnOnce() -> io::Result<()>,
+    mut sync_file: impl FnMut(&Path) -> io::Result<()>,
+) -> io::Result<()> {
     // `syncfs` also reports an old error of another program's file. `fsync` reports only those of its own file.
-    if paths.len() > MAX_FSYNC_COUNT && rustix::fs::syncfs(File::open(directory)?).is_ok() {
+    if paths.len() > MAX_FSYNC_COUNT && sync_file_system().is_ok() {
         return Ok(());
     }
-    paths.iter().try_for_each(|path| sync_path(path))
+    paths.iter().try_for_each(|path| sync_file(path))
 }
 
 fn list_paths(directory: &Path, paths: &mut Vec<PathBuf>) -> io::Result<()> {
@@ -114,6 +122,35 @@ fn skip_unsupported<T>(result: io::Result<T>, path: &Path) -> io::Result<Option<
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Returns the numbers of calls of `syncfs` and `fsync` for `path_count` paths.
+    fn count_syncs(path_count: usize, syncfs_result: io::Result<()>) -> (usize, usize) {
+        let (mut syncfs_count, mut fsync_count) = (0, 0);
+        let sync_file_system = || {
+            syncfs_count += 1;
+            syncfs_result
+        };
+        let sync_file = |_: &Path| {
+            fsync_count += 1;
+            Ok(())
+        };
+        sync_paths(&vec![PathBuf::new(); path_count], sync_file_system, sync_file).unwrap();
+        (syncfs_count, fsync_count)
+    }
+
+    #[test]
+    fn only_a_large_directory_syncs_its_file_system_and_its_call_count_does_not_grow() {
+        assert_eq!(count_syncs(4096, Ok(())), (0, 4096));
+        assert_eq!(count_syncs(4097, Ok(())), (1, 0));
+        assert_eq!(count_syncs(100_000, Ok(())), (1, 0));
+    }
+
+    #[test]
+    fn only_an_error_of_its_own_file_fails_the_sync_of_a_large_directory() {
+        let create_error = || Err(ErrorKind::StorageFull.into());
+        assert_eq!(count_syncs(4097, create_error()), (1, 4097));
+        sync_paths(&vec![PathBuf::new(); 4097], create_error, |_| create_error()).unwrap_err();
+    }
 
     #[test]
     fn ancestor_without_fsync_is_skipped() {

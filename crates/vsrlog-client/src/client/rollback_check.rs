@@ -358,11 +358,19 @@ mod tests {
             (&[(9, 90)], None),
             (&[(3, 30), (5, 50)], Some(vec![5])),
         ] {
-            let mut check = create_rewound_check();
-            assert!(accept_reply(&mut check, 3));
-            assert_eq!(accept_items(&mut check, items, 10), expected, "{items:?}");
-            let expected_op = if expected.is_some() { 10 } else { 3 };
-            assert_eq!(check.get_request_position(), to_position(expected_op), "{items:?}");
+            for end_ops in [&[10][..], &[4, 10], &[3, 4, 7, 10]] {
+                let mut check = create_rewound_check();
+                let new_ops = end_ops.iter().map(|&end_op| {
+                    assert!(accept_reply(&mut check, 3));
+                    let ops = check.get_request_position().op.0..end_op;
+                    let items = items.iter().copied().filter(|(op, _)| ops.contains(op));
+                    accept_items(&mut check, &Vec::from_iter(items), end_op)
+                });
+                let new_ops = new_ops.collect::<Option<Vec<_>>>().map(|ops| ops.concat());
+                assert_eq!(new_ops, expected, "{items:?} in replies that end at {end_ops:?}");
+                let expected_op = if expected.is_some() { 10 } else { 3 };
+                assert_eq!(check.get_request_position(), to_position(expected_op), "{items:?}");
+            }
         }
     }
 

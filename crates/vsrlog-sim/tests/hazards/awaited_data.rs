@@ -229,3 +229,22 @@ fn lag_from_before_a_read_causes_a_handover_however_many_preceded_it() {
         cluster.wait_for_reply(call);
     }
 }
+
+#[test]
+fn sole_member_refuses_no_request_during_a_long_read_error() {
+    let history = Some(HistoryOptions {
+        resident_count: u64::MAX,
+        has_request_selector: true,
+        ..Default::default()
+    });
+    let options = ClusterOptions { zones: vec![0], history, ..Default::default() };
+    let (mut cluster, client) = start_with_history(options.with_checkpoints());
+    cluster.get_disk(A).set_unreadable_prefix(Some(format_history_file_name(0).leak()));
+
+    let call = submit_checked_request(&mut cluster, client);
+    cluster.run_for(CALL_TIMEOUT / 2);
+
+    assert_eq!(cluster.get_result(call), None, "intact data is refused");
+    cluster.get_disk(A).set_unreadable_prefix(None);
+    cluster.wait_for_reply(call);
+}

@@ -176,12 +176,6 @@ fn lagging_replica_fetches_the_checkpoint_that_its_peers_have_restored() {
         assert!(cluster.run_until(SECOND, |cluster| cluster.get_status(C).is_ready()), "{cluster}");
         assert_all_respond(&mut cluster, client);
         assert_eq!(cluster.get_status(C).transfer_count, 1);
-        // Unlike the server, the simulator does not cancel an abandoned job. It overwrites a fetched segment,
-        // which the first read finds damaged.
-        if change == ChangedLogic::Replies {
-            cluster.read_whole_history(C);
-            cluster.run_for(SECOND);
-        }
         assert!(cluster.read_whole_history(C));
     }
 }

@@ -185,7 +185,25 @@ impl Validation {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
+    use crate::checkpoint::ChunkId;
+
+    #[test]
+    fn refusal_for_lost_data_is_not_used_twice() {
+        let (mut validation, body) = (Validation::default(), Body::new(vec![1]));
+        let (selector, chunk) = (RequestSelector::new(|_| true), ChunkId::compute(b"chunk"));
+        let failed_read = FailedRead { request: body.get_checksum(), chunk, is_lost: true };
+        for (time_s, expected) in [(0, Verdict::DataUnavailable), (1, Verdict::Invalid)] {
+            let now = Instant(0) + Duration::from_secs(time_s);
+            validation.begin_step(ValidationStep { now, ..Default::default() });
+            validation.record_results(Default::default(), BTreeMap::new(), &[failed_read], now);
+            assert_eq!(validation.evaluate_body(None, Some(&selector), &body), expected);
+        }
+
+        assert_eq!(validation.evaluate_body(None, Some(&selector), &body), Verdict::NeedsRead);
+    }
 
     #[test]
     fn request_is_checked_again_after_a_reset_of_log_time() {
