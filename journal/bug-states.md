@@ -379,7 +379,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break-replay-10 | wrong | `wrong_minority_answers_after_timeout` | [Fixed](bugs/break-replay-10-wrong-minority-answers-after-timeout.md) |
 | break-restore-1 | loss | `nan_in_table_value_loses_data` | [Fixed](bugs/break-restore-1-nan-in-table-value.md) |
 | break-restore-2 | hang | `restored_ledger_starts_with_no_binary` | [Fixed](bugs/writer-1-restore-drops-conditional-append.md) |
-| break-restore-3 | hang | `nan_stops_correct_service` | [Open](bugs/break-restore-3-nan-stops-correct-service.md) |
+| break-restore-3 | hang | `nan_stops_correct_service` | [Open](bugs/break-restore-3-nan-stops-correct-state.md) |
 | break-restore-4 | hang | `wrapper_diverges_in_upgrade` | [Open](bugs/break-restore-4-wrapper-diverges-in-upgrade.md) |
 | break-restore-5 | hang | `store_of_another_owner_does_not_start` | [Fixed](bugs/store-5-store-is-world-readable.md) |
 | break-restore-6 | loss | `forced_cluster_omits_recomputable_segment` | [Fixed](bugs/break-restore-6-forced-cluster-omits-recomputable-segment.md) |
@@ -398,7 +398,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | caveats-2 | wrong | `repeated_payment_is_acknowledged_twice` | [Fixed](bugs/caveats-2-restored-replica-pays-twice.md) |
 | caveats-3 | loss | `changed_binary_after_crash_rewrites_state` | [Fixed](bugs/caveats-3-changed-binary-after-crash.md) |
 | caveats-4 | loss | `nan_lets_checkpoint_lose_data` | [Fixed](bugs/caveats-4-nan-lets-checkpoint-lose-data.md) |
-| caveats-5 | wrong | `states_in_another_order_are_not_detected` | [Open](bugs/caveats-5-untyped-order-is-not-compared.md) |
+| caveats-5 | wrong | `states_in_another_order_are_not_detected` | [Fixed](bugs/caveats-5-untyped-order-is-not-compared.md) |
 | caveats-6 | wrong | `resumed_consumer_skips_items_after_rollback` | [Open](bugs/caveats-6-resumed-consumer-skips-items.md) |
 | caveats-7 | loss | `dropped_last_write_loses_commit` | [Fixed](bugs/caveats-7-dropped-last-write.md) |
 | caveats-8 | hang | `unacknowledged_write_stops_cluster` | [Fixed](bugs/caveats-8-unfinished-write-stops-cluster.md) |
@@ -425,6 +425,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | core1-2 | wrong | `intact_history_is_reported_as_lost` | [Fixed](bugs/core1-2-misreads-report-archive-as-lost.md) |
 | core1-3 | wrong | `history_of_paused_replica_is_reported_as_lost` | [Fixed](bugs/core1-3-history-of-paused-replica-reported-as-lost.md) |
 | core1-4 | wrong | `oversized_reply_discards_earlier_replies` | [Fixed](bugs/core1-4-oversized-reply-discards-earlier-replies.md) |
+| listed-reply-1 | hang | `reply_with_listed_set_diverges` | [Fixed](bugs/listed-reply-1-reply-with-listed-set-diverges.md) |
 | core1-5 | other | `backup_blocks_restart_of_stored_replica` | [Fixed](bugs/core1-5-backup-blocks-restart.md) |
 | core1-6 | other | `restored_cluster_reports_old_version` | [Fixed](bugs/core1-6-restored-cluster-reports-old-version.md) |
 | files-1 | wrong | `control_sum_misses_truncated_file` | [Fixed](bugs/files-1-cut-off-last-column.md) |

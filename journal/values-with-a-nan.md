@@ -77,6 +77,8 @@ With a NaN, both are unequal to everything. Safe code with the bounds of a state
 | Refuse only a struct that is larger than its serialized fields and their padding | It stops few correct programs, and silently loses the `cents`. |
 | Replace the NaNs before the comparison | That is possible only in a decoding, which has lost the field already. The original is behind shared references. |
 | Copy the unserialized bytes of the original into such a decoding, and compare it with another one | It is exact for a struct. It needs `unsafe` code whose soundness depends on the application's `Serialize`. |
+| Count the fields through `Deserialize` | The list of names, the indexes and the error for a short sequence that `serde` derives all omit a skipped field. |
+| Use `Debug` only where the type has it | Generic code needs specialization for that, which stable Rust lacks. |
 | Require `Debug`, and compare its output | It shows skipped fields and variants. Every state and table without it stops compiling, also those without a float. |
 | Refuse at the start every type that could hold an unverifiable NaN | Nothing stops later, but nearly every program with a float is refused, and `serde` hides the types below `tag`, `untagged` and `flatten`. |
 | Keep serving, and save no checkpoint while the NaN is present | A NaN that stays fills the log. It does not help a table, which loses the field at the write. |

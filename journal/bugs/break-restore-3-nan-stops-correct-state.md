@@ -7,3 +7,4 @@
 - **Test:** `restore_refuses_a_state_that_the_next_checkpoint_would_refuse` in `crates/vsrlog-core/tests/typed.rs`, and the reproduction `break-restore-3b`.
 - **Open:** Such a state still needs `total_cmp`, and a NaN that first appears after the upgrade still stops every replica, with its log complete. The reproduction
   `break-restore-3` is expected to fail. The padding of `Rating` [cannot be told from a skipped `u32`](../values-with-a-nan.md#padding), so accepting it would bring the loss back.
+  The refusal is not undone, because that loss was silent and permanent, whereas this stop loses nothing and names its remedy.
