@@ -13,7 +13,7 @@ use std::time::Duration;
 const BACKGROUND_NICE_INCREMENT: i32 = 10;
 const MAX_NICE: i32 = 19;
 
-/// How urgently a thread needs a core. Each class preempts the later ones.
+/// How urgently a thread needs a core. Each class preempts those with a longer time slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ThreadClass {
     /// Runs for microseconds at a time. Threads without a class are in this one, including the
@@ -21,6 +21,9 @@ pub enum ThreadClass {
     Interactive,
     /// Runs for milliseconds at a time.
     Compute,
+    /// Runs for seconds at a time. Commits or a recovery wait for it if it falls behind, so it has the usual share of
+    /// a contended core. An unprivileged thread could not lower its nice value at that point.
+    Bulk,
     /// No request waits for it. It also gets a tenth of the usual share of a contended core.
     Background,
 }
@@ -39,7 +42,7 @@ impl ThreadClass {
         match self {
             Self::Interactive => Duration::ZERO,
             Self::Compute => Duration::from_millis(4),
-            Self::Background => Duration::from_millis(5),
+            Self::Bulk | Self::Background => Duration::from_millis(5),
         }
     }
 
@@ -77,7 +80,9 @@ mod tests {
     #[test]
     fn class_sets_the_slice_and_the_nice_value_of_one_thread() {
         let initial = read_attributes().unwrap();
-        for (class, nice_increment) in [(ThreadClass::Compute, 0), (ThreadClass::Background, 10)] {
+        for (class, nice_increment) in
+            [(ThreadClass::Compute, 0), (ThreadClass::Bulk, 0), (ThreadClass::Background, 10)]
+        {
             let assign_class = move || class.set_attributes().and_then(|()| read_attributes());
             let attributes = std::thread::spawn(assign_class).join().unwrap().unwrap();
             assert_eq!(attributes.sched_nice, (initial.sched_nice + nice_increment).min(19));

@@ -388,3 +388,25 @@ async fn disk_use_is_bounded_and_a_full_log_forces_a_checkpoint() {
         assert!(size < 48 << 20, "replica {id} uses {size} bytes");
     }
 }
+
+#[tokio::test]
+async fn checkpoint_thread_has_the_usual_share_of_a_contended_core() {
+    let mut cluster = BlobCluster::start(1).await;
+    cluster.trim_logs().await;
+
+    let read_nice_value =
+        |stat: &str| Some(stat.rsplit_once(") ")?.1.split(' ').nth(16)?.to_owned());
+    let nice_values = Vec::from_iter(
+        (fs::read_dir("/proc/self/task").unwrap())
+            .filter_map(|task| fs::read_to_string(task.ok()?.path().join("stat")).ok())
+            .filter(|stat| stat.contains("(vsr0-checkpoint)"))
+            .map(|stat| read_nice_value(&stat)),
+    );
+
+    let expected = read_nice_value(&fs::read_to_string("/proc/self/stat").unwrap());
+    assert!(!nice_values.is_empty() && expected.is_some());
+    assert!(
+        nice_values.iter().all(|value| *value == expected),
+        "{nice_values:?} differ from {expected:?}"
+    );
+}
