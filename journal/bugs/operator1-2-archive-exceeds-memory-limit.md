@@ -5,6 +5,7 @@
   MiB.
 - **Cause:** Each of four history workers holds several copies of a segment, which no budget counts. The `vsrlog` binary keeps glibc's defaults, so
   each thread's arena retains them.
-- **Fix:** None yet. The tester's suggestion: Set the allocator's mmap threshold. With `MALLOC_MMAP_THRESHOLD_=1048576`, the peak was 440 MiB in one
-  run.
+- **Fix:** `vsrlog` sets glibc's mmap threshold to 2 MiB, so that a freed segment returns to the kernel. The peak was then 419 MiB. A program that embeds a replica
+  selects its own allocator, and needs the same setting with that of glibc.
+- **Cost:** A block of over 2 MiB takes page faults each time. That was not timed.
 - **Test:** The reproduction `operator1-2`, `operator/archive_exceeds_memory_limit.py`.

@@ -1,6 +1,7 @@
 //! The `vsrlog` command: a replicated log of opaque records, with no application code. It uses only
 //! the public interfaces of `vsrlog` and `vsrlog-cli`.
 
+mod allocator;
 mod append;
 mod json;
 mod offset;
@@ -41,6 +42,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::configure_allocator();
     let result = match CommandLine::parse().command {
         Command::Append(arguments) => append::run_command(arguments),
         Command::Tail(arguments) => tail::run_command(arguments),
