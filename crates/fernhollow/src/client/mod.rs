@@ -386,8 +386,8 @@ impl LedgerClient {
     /// Executes 1 to [`MAX_BATCH_SIZE`] transfers, one after another, in one op.
     ///
     /// Concurrent calls share an op, but an idle client adds no delay. If the ids are old and scattered
-    /// in time, the replicas first load them in small steps, which delays this client's writes, and not
-    /// those of others. An id outside the id window costs a read of the history after the op.
+    /// in time, the replicas first load them in small steps, which delays this client's writes, and
+    /// shortens the delay of others. An id outside the id window costs a read of the history after the op.
     pub fn create_transfers(
         &self,
         transfers: &[Transfer],

@@ -299,7 +299,7 @@ impl fmt::Debug for Client {
 
 /// A call that has started. It needs no particular runtime to be awaited.
 ///
-/// Dropping it cancels the call. A request that has already been sent still executes.
+/// Dropping it cancels the call. A request that has already been sent may still execute.
 #[must_use = "dropping a call cancels it"]
 pub struct Call {
     state: CallState,
