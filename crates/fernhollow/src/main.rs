@@ -80,7 +80,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    run_command(CommandLine::parse().command).unwrap_or_else(|error| {
+    run_command(vsrlog_cli::parse_arguments::<CommandLine>().command).unwrap_or_else(|error| {
         let exit_code = report_error(&error);
         // Shells report a command that SIGINT ended with this code.
         #[cfg(feature = "bench")]

@@ -56,6 +56,7 @@ mod ownership;
 mod process;
 mod reset_time;
 mod restorer;
+mod secret_arguments;
 mod start;
 mod status;
 
@@ -71,6 +72,7 @@ pub use self::process::{
     Interrupted, convert_later_error, exit_between_batches_on_signal, exit_when_output_closes,
     install_logger, report_error, report_outage, watch_stop_signals, write_whole_batch,
 };
+pub use self::secret_arguments::parse_arguments;
 pub use self::start::{register_metrics, run_replica};
 
 /// Runs the operator command on this process's command line, and returns its exit code.
@@ -87,7 +89,8 @@ pub fn run_server<S: StateMachine + Send + 'static>(
         #[command(subcommand)]
         command: OperatorCommand,
     }
-    let result = CommandLine::parse().command.run_command(|| Ok(create_state_machine()));
+    let result =
+        parse_arguments::<CommandLine>().command.run_command(|| Ok(create_state_machine()));
     result.map_or_else(|error| report_error(&error), |()| ExitCode::SUCCESS)
 }
 

@@ -46,7 +46,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     let mut messages: Vec<_> = error.chain().map(ToString::to_string).collect();
     // Many errors quote their source themselves.
     messages.dedup_by(|source, previous| previous.ends_with(source.as_str()));
-    let line = format!("error: {}\n", messages.join(": "));
+    let line = format!("error: {}\n", crate::secret_arguments::redact_error(messages.join(": ")));
     let _ = open_error_output().write_all(line.as_bytes());
     SERVER_LOG.get().inspect(|log| log.flush_lines());
     if error.is::<Interrupted>() {

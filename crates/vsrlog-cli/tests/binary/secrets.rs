@@ -57,6 +57,30 @@ fn key_in_place_of_its_path_is_not_quoted() {
 }
 
 #[test]
+fn secret_in_place_of_an_argument_is_not_quoted() {
+    let cluster = TestCluster::create(1);
+    let key = fs::read_to_string(&cluster.config.client_key).unwrap();
+    let hexadecimal = &*"9f86d081884c7d65".repeat(4);
+    for (value, secret) in
+        [(SECRET, SECRET), (hexadecimal, hexadecimal), (&key, key.lines().nth(1).unwrap())]
+    {
+        for prefix in
+            ["tail --timeout-ms=", "tail --config=", "tail ", "verify -- ", "backup list -- "]
+        {
+            let (arguments, option) = prefix.rsplit_once(' ').unwrap();
+            let mut command = Command::new(env!("CARGO_BIN_EXE_vsrlog"));
+            command.args(arguments.split(' ')).arg(format!("{option}{value}"));
+            let output = command.current_dir(cluster.get_directory()).output().unwrap();
+            let error = String::from_utf8(output.stderr).unwrap();
+            assert!(!output.status.success() && error.starts_with("error: "), "{prefix}: {error}");
+            assert_absent(&error, secret);
+        }
+    }
+    let path = cluster.get_directory().join(SECRET);
+    expect_error(&mut build_command_for(&path, "tail"), SECRET);
+}
+
+#[test]
 fn invalid_line_of_a_configuration_is_not_quoted_with_its_secret() {
     let file = tempfile::NamedTempFile::new().unwrap();
     for (text, expected) in [

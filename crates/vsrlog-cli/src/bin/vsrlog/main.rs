@@ -43,7 +43,7 @@ enum Command {
 
 fn main() -> ExitCode {
     allocator::configure_allocator();
-    let result = match CommandLine::parse().command {
+    let result = match vsrlog_cli::parse_arguments::<CommandLine>().command {
         Command::Append(arguments) => append::run_command(arguments),
         Command::Tail(arguments) => tail::run_command(arguments),
         Command::Read(arguments) => read::run_command(arguments),
