@@ -219,6 +219,14 @@ fn header_copy_follows_each_commit_and_a_replaced_file() {
     }
 }
 
+/// The kernel reads a block to write a part of it, and a power loss can have left that block unreadable.
+#[test]
+fn copy_of_the_header_consists_of_whole_blocks() {
+    let directory = tempfile::tempdir().unwrap();
+    drop(RedbStore::open(directory.path()).unwrap());
+    assert_eq!(fs::metadata(directory.path().join(HEADER_NAME)).unwrap().len(), 2 * 4096);
+}
+
 /// Release 0.2.0 writes the file without its copy, and a power loss can damage the copy.
 #[test]
 fn intact_header_outranks_an_outdated_or_damaged_copy() {

@@ -67,8 +67,11 @@ impl HeaderCopyBackend {
     }
 }
 
+/// Pads the copy to whole blocks, so that writing it reads no block that a power loss has left unreadable.
 fn encode_copy(header: &[u8]) -> Vec<u8> {
-    [header, ChunkId::compute(header).as_bytes()].concat()
+    let mut copy = [header, ChunkId::compute(header).as_bytes()].concat();
+    copy.resize(2 * HEADER_SIZE, 0);
+    copy
 }
 
 /// Restores the header at `path` from an intact copy, if it may be the cause of `open_error`. Returns whether it did.
