@@ -5,7 +5,7 @@ use std::time::Duration;
 use vsrlog_core::operator::MembershipChange;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_sim::{A, ArchiveFaults, B, C, ClientId, Cluster, ClusterOptions, D, E, F, Stage};
-use vsrlog_storage::format_history_file_name;
+use vsrlog_storage::{Disk, RESERVE_DIRECTORY_NAME, format_history_file_name};
 
 use crate::history::*;
 use crate::script::*;
@@ -241,14 +241,36 @@ fn transfer_after_a_hung_computation_keeps_the_log_until_it_has_verified_the_seg
     });
 }
 
-/// Known bug: a replica with any damaged entry begins its transfer at once, and trusts the peers' reports.
 #[test]
-#[should_panic(expected = "the segment is not recomputed")]
 fn transfer_keeps_the_log_of_a_damaged_segment_although_a_later_entry_is_damaged() {
     check_segment_is_recomputed(|cluster, _| {
         cluster.corrupt_entry(B, cluster.get_status(B).head.op);
         cluster.restart_replica(B);
         cluster.stall_stage(B, Stage::Apply);
+        cluster.run_for_timeouts(128);
+    });
+}
+
+/// Known bug: a full replica has no space to fetch the peers' segments first, so it trusts their reports.
+#[test]
+#[should_panic(expected = "the segment is not recomputed")]
+fn transfer_keeps_the_log_of_a_damaged_segment_although_the_disk_is_full() {
+    check_segment_is_recomputed(|cluster, _| {
+        let names = cluster.get_disk(B).get_memory().list_files().unwrap();
+        cluster.crash_replica(B);
+        for name in names.iter().filter(|name| name.starts_with(RESERVE_DIRECTORY_NAME)) {
+            cluster.get_disk(B).remove_file(name);
+        }
+        let memory = cluster.get_disk(B).get_memory();
+        memory.set_capacity(memory.count_used_bytes());
+        cluster.restart_replica(B);
+        cluster.stall_stage(B, Stage::Apply);
+        for _ in 0..128 {
+            let memory = cluster.get_disk(B).get_memory();
+            memory.set_capacity(memory.count_used_bytes());
+            cluster.run_for_timeouts(1);
+        }
+        cluster.get_disk(B).get_memory().set_capacity(u64::MAX);
         cluster.run_for_timeouts(128);
     });
 }
@@ -261,6 +283,8 @@ fn check_segment_is_recomputed(run_stall: impl FnOnce(&mut Cluster, vsrlog_sim::
     cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 2);
     cluster.stall_stage(B, Stage::Apply);
     commit_checkpoints(&mut cluster, client, &[A], 2);
+    // The segment does not depend on this last entry of the standby.
+    cluster.commit_request(client);
     cluster.run_for_timeouts(1);
     let id = *cluster.list_segments(A).last().unwrap();
     cluster.isolate_replicas(&[B]);

@@ -117,15 +117,18 @@ impl StateManager {
     pub(super) fn may_be_computing_last_copy(&mut self, context: &StepContext) -> bool {
         let can_compute = context.consensus.get_log().is_complete()
             && !self.state_transfer.is_active()
-            && self.describe_history(context).can_compute_segments
+            && !self.disk_space.is_full()
             && !self.checkpoints.is_executor_blocked()
             && !self.checkpoints.is_job_blocked();
         let applied_op = self
             .apply_feed
             .get_applied_op()
             .max(context.consensus.get_log().get_checkpoint().head.op);
-        let has_work =
-            applied_op < context.consensus.get_commit() || self.checkpoints.is_job_advancing();
+        // The entries before a damaged one can still compute their segments.
+        let damaged_op = context.consensus.get_log().find_damage_after(applied_op);
+        let has_work = applied_op < context.consensus.get_commit()
+            && damaged_op != Some(applied_op + 1)
+            || self.checkpoints.is_job_advancing();
         self.history.must_verify_sources &= self.state_transfer.is_active();
         if !can_compute || !has_work {
             return false;
@@ -144,8 +147,10 @@ impl StateManager {
         let relies_on_reports =
             voter_count >= quorum && self.replay_check.find_required_op().is_none();
         self.history.must_verify_sources = relies_on_reports && self.may_have_history(context);
-        relies_on_reports && now - progress_at < COMPUTATION_TIMEOUT
+        let is_progressing = now - progress_at < COMPUTATION_TIMEOUT;
+        relies_on_reports && is_progressing
             || self.may_have_history(context)
+                && (is_progressing || self.describe_history(context).can_compute_segments)
                 && self.count_lossless_copies(context, source_replicas) == 0
     }
 
