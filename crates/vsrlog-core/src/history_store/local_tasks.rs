@@ -14,12 +14,13 @@ use crate::checkpoint::CheckpointError;
 const PROBED_FILE_COUNT: usize = 4;
 
 impl HistoryWorker {
-    pub(super) const LOCAL_TASKS: [Task; 11] = [
+    pub(super) const LOCAL_TASKS: [Task; 12] = [
         Self::adopt_root,
         Self::apply_deletion,
         Self::divide_budget,
         Self::evict_segments,
         Self::detect_missing_files,
+        Self::detect_leftover_files,
         Self::delete_file,
         Self::copy_newest_segment,
         Self::repair_segment,
@@ -166,6 +167,24 @@ impl HistoryWorker {
                 Ok(0) => self.store.lock_state().record_damaged_file(number),
                 _ if remaining_count > 1 => remaining_count -= 1,
                 _ => break,
+            }
+        }
+        Ok(StepOutcome::Idle)
+    }
+
+    /// Looks once per boot for files of deleted segments below `unlinked_end`, which a lost write can leave.
+    fn detect_leftover_files(&mut self, _: &mut Step<'_>) -> TaskResult {
+        let end = {
+            let inventory = &self.store.lock_state().inventory;
+            self.unprobed_end.min(inventory.unlinked_end).min(inventory.start.number)
+        };
+        self.unprobed_end = end.saturating_sub(PROBED_FILE_COUNT as u64);
+        for number in self.unprobed_end..end {
+            // After an error, the next boot looks again.
+            let has_file = |number| self.store.files.get_size(number).is_ok_and(|size| size > 0);
+            if has_file(number) || has_file(number | STAGED_FILE_FLAG) {
+                let inventory = &mut self.store.lock_state().inventory;
+                inventory.unlinked_end = inventory.unlinked_end.min(number);
             }
         }
         Ok(StepOutcome::Idle)

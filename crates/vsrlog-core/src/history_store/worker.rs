@@ -214,6 +214,8 @@ pub struct HistoryWorker {
     pub(super) plan: Option<(Arc<HistoryRoot>, Position)>,
     /// The segment whose file is the next to be checked for existence.
     pub(super) next_probed_number: u64,
+    /// This boot has looked for the files of the unlinked segments from this number on.
+    pub(super) unprobed_end: u64,
     /// The last `peer_damaged_object_end` that needs no further read.
     pub(super) checked_damage_end: u64,
     /// Whether the archive has had its marker at some time since the start of this process.
@@ -237,6 +239,7 @@ impl HistoryWorker {
             incomplete_segment: None,
             plan: None,
             next_probed_number: 0,
+            unprobed_end: u64::MAX,
             checked_damage_end: 0,
             has_seen_marker: false,
         }

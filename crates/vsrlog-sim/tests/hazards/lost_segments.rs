@@ -109,7 +109,6 @@ fn read_error_of_any_member_confirms_no_loss() {
 
 /// A replayed checkpoint leaves such a file if the disk loses the write that lowers `unlinked_end`.
 #[test]
-#[should_panic(expected = "the file of segment 0 stays")]
 fn file_of_a_deleted_segment_below_the_saved_bound_is_freed() {
     let history = Some(HistoryOptions { deletion_period: 512, ..Default::default() });
     let options = ClusterOptions { zones: vec![0, 1, 2], history, ..Default::default() };
