@@ -455,7 +455,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | holds-3 | wrong | `statement_includes_rows_after_to_time` | [Fixed](bugs/holds-3-statement-has-rows-after-to-time.md) |
 | holds-4 | wrong | `past_balance_has_old_controls` | [Fixed](bugs/holds-4-past-balance-has-old-controls.md) |
 | holds-5 | hang | `expired_holds_exceed_memory_limit` | [Fixed](bugs/holds-5-expired-holds-exceed-memory-limit.md) |
-| holds-6 | other | `statement_from_deletion_time_is_trimmed` | Open |
+| holds-6 | other | `statement_from_deletion_time_is_trimmed` | Fixed |
 | operator1-1 | security | `archive_and_backups_are_world_readable` | [Fixed](bugs/operator1-1-archive-is-world-readable.md) |
 | operator1-2 | hang | `archive_exceeds_memory_limit` | [Open](bugs/operator1-2-archive-exceeds-memory-limit.md) |
 | operator1-3b | hang | `disk_replacement_fills_disks_of_store` | [Fixed](bugs/operator1-3-copy-fills-disks-of-store.md) |

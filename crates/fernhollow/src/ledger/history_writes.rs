@@ -99,7 +99,7 @@ impl Ledger {
         if context.format >= FIFTH_FORMAT {
             edits.deletion_results.track_request(&request, edits.first_retained_op.max(1));
         }
-        edits.delete_history(request, self.counters.timestamp_ns);
+        edits.delete_history(request, self.counters.timestamp_ns, context.version);
         self.history.update_deleted_ids(previous_end_ms, edits.get_deleted_id_end_ms());
         // The first such deletion removes the floor of the legacy rules, which can be in the future.
         let window_move = self.plan_window_move(context, 0);

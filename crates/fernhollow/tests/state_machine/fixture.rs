@@ -29,6 +29,7 @@ pub(crate) struct TestLedger {
     pub(crate) ledger: Ledger,
     pub(crate) now_ms: u64,
     pub(crate) running_time: Duration,
+    pub(crate) version: u32,
     /// The op number of the last write.
     pub(crate) op: OpNumber,
     /// The header of the last reply to a batch of transfers.
@@ -53,6 +54,7 @@ impl TestLedger {
             ledger,
             now_ms: START_MS,
             running_time: Duration::ZERO,
+            version: 1,
             op: OpNumber(0),
             time,
             format: crate::second_format::get_default_format(),
@@ -117,7 +119,7 @@ impl TestLedger {
     pub(crate) fn create_context(&self) -> ApplyContext {
         let mut context = ApplyContext::new(self.op, Timestamp(self.now_ms * 1_000_000));
         (context.format, context.history_budget_bytes) = (self.format, self.history_budget_bytes);
-        context.running_time = self.running_time;
+        (context.running_time, context.version) = (self.running_time, self.version);
         context
     }
 

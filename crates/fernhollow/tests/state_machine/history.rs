@@ -450,6 +450,31 @@ fn time_boundary_follows_the_ops_before_a_reset_of_log_time() {
     assert_eq!(find_boundaries(&mut ledger)[..7], [1, 1, 1, 1, 1, 8, 9]);
 }
 
+#[test]
+fn time_boundary_after_a_deletion_ignores_deleted_transfers_from_before_a_reset() {
+    let mut ledger = TestLedger::new();
+    ledger.version = 2;
+    // These are the ops 2 to 5.
+    for offset_ms in [YEAR_MS, 10, 20, 40] {
+        ledger.now_ms = START_MS + offset_ms;
+        assert_eq!(ledger.create_transfer(build_transfer(ledger.now_ms, 0)), TransferResult::Ok);
+    }
+    ledger.delete_before_time(START_MS + 30).unwrap();
+    for _ in 0..2 {
+        let ops = [15, 20, 30, 40].map(|offset_ms| ledger.find_time_boundary(START_MS + offset_ms));
+        assert_eq!(ops, [1, 1, 5, 5]);
+        ledger.take_checkpoint();
+        ledger.restore_checkpoint();
+    }
+
+    ledger.now_ms = START_MS + 50;
+    ledger.delete_before_op(6);
+    ledger.now_ms = START_MS + 70;
+    assert_eq!(ledger.create_transfer(build_transfer(ledger.now_ms, 0)), TransferResult::Ok);
+    let ops = [30, 40, 60].map(|offset_ms| ledger.find_time_boundary(START_MS + offset_ms));
+    assert_eq!(ops, [1, 1, ledger.op.0]);
+}
+
 /// The accounts are in several groups, whose copies of totals are at different ops.
 #[test]
 fn past_totals_of_many_accounts_need_at_most_one_round_of_copies() {

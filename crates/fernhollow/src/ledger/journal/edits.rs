@@ -10,6 +10,7 @@ use vsrlog::Bytes;
 use super::account_index::{BackfillProgress, UnsavedPart};
 use super::deletion_results::DeletionResults;
 use crate::decisions::ExportedTransfer;
+use crate::formats::SECOND_VERSION;
 use crate::ledger::checkpoint::ChunkKind;
 use crate::ledger::history::{IdWindow, MAX_LEAD_MS, WINDOW_MS};
 use crate::wire::MAX_BATCH_SIZE;
@@ -41,6 +42,9 @@ pub(in crate::ledger) struct DeletedTimes {
     pub(super) planned_end_ns: u64,
     /// The records from this op on are deleted, but stay on disk until their bound is derived.
     awaiting_op: Option<u64>,
+    /// The bound of those that follow the last deleted reset of log time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) last_run_end_ns: Option<u64>,
 }
 
 /// Returns a time after that of each id that was decided before `end_timestamp_ns`.
@@ -194,7 +198,12 @@ impl HistoryEdits {
         self.deleted_times.and_then(|times| times.awaiting_op).unwrap_or(self.first_retained_op)
     }
 
-    pub(in crate::ledger) fn delete_history(&mut self, request: DeletionRequest, now_ns: u64) {
+    pub(in crate::ledger) fn delete_history(
+        &mut self,
+        request: DeletionRequest,
+        now_ns: u64,
+        version: u32,
+    ) {
         let DeletionRequest { op, end_timestamp_ns, awaits_plan, .. } = request;
         let mut times = self.get_deleted_times();
         if op >= self.first_retained_op.max(2) {
@@ -204,10 +213,23 @@ impl HistoryEdits {
             if end_timestamp_ns != u64::MAX {
                 (times.planned_op, times.planned_end_ns) = (op, times.end_ns);
             }
+            if version >= SECOND_VERSION && op > self.first_retained_op {
+                times.last_run_end_ns = self.find_last_run_end_ns(request, now_ns);
+            }
             times.awaiting_op = (awaits_plan != 0).then(|| self.get_first_stored_op());
             self.first_retained_op = op;
         }
         self.deleted_times = Some(times);
+    }
+
+    /// Returns [`DeletedTimes::last_run_end_ns`] after `request`, which deletes further ops.
+    fn find_last_run_end_ns(&self, request: DeletionRequest, now_ns: u64) -> Option<u64> {
+        self.time_resets.first().filter(|reset| reset.op < request.op)?;
+        let end_ns = self.list_runs(request.op - 1..request.op, now_ns).pop()?.timestamps_ns.end;
+        // The plan of a deletion by time ends after a retained transfer, and each such transfer is earlier.
+        let has_time_plan =
+            request.requested_timestamp_ns != 0 && request.end_timestamp_ns != u64::MAX;
+        Some(if has_time_plan { end_ns.min(request.requested_timestamp_ns) } else { end_ns })
     }
 
     /// Replays a deletion of commit `a31b98e`. Later results depend on it, so it must not change.

@@ -64,7 +64,13 @@ impl TimeSearch<'_> {
         let next_reset = edits.time_resets.iter().find(|record| record.op > reset.op);
         let end_op = next_reset.map_or(self.view.time.write_op + 1, |reset| reset.op);
         let ops = reset.op.max(edits.first_retained_op)..end_op;
+        let follows_deleted_transfers = ops.start <= end_op
+            && edits
+                .get_deleted_times()
+                .last_run_end_ns
+                .is_some_and(|end_ns| end_ns <= timestamp_ns);
         if ops.start > reset.op
+            && !follows_deleted_transfers
             && self
                 .find_first_record(ops.clone(), 0)?
                 .is_none_or(|record| record.timestamp_ns >= timestamp_ns)
