@@ -8,3 +8,5 @@
   A marker outside the blocks of any record would tell them apart, at the cost of a new format.
 - **Rejected:** Adding this to `--trust-disk`. Operators pass that after ordinary power losses, and it says nothing about read errors.
 - **Test:** `discarding_an_unreadable_tail_keeps_all_earlier_records`, and the reproduction `power-7`.
+- **An error in that script:** It failed in about one run of four, with the second record in the log. Its fault hit the next write to any log file, which could be
+  the zeroing of the spare file, and the record was then written normally. The fault now names the active file.

@@ -1,10 +1,10 @@
 """A ledger whose disk is full must resume after `delete-history` (docs/operations.md, "Full disks").
 
 Steps:
-1. Fill a disk of 400 MiB with holds that share one deadline, and wait for that deadline.
-2. Delete all history with `--shorten-id-window`, and try a transfer. Repeat that four times.
+1. Fill a disk of 400 MiB with holds whose timeouts end soon afterwards. The time with a full disk does not count toward those.
+2. Delete all history with `--shorten-id-window`, and try a transfer. Repeat that while holds expire.
 
-Expected: a transfer commits. With CONTROL=1 the holds have no timeout, and the first deletion suffices.
+Expected: all holds expire, and a transfer commits. With CONTROL=1 the holds have no timeout, and the first deletion suffices.
 """
 
 import time
@@ -46,12 +46,11 @@ def check_resumption():
             create_accounts(client, ACCOUNT_COUNT)
             hold_count, error = submit_batches(client, build_holds, 5000)
         log_message(hold_count, "holds;", error)
-        time.sleep(max(2, deadline - time.time()))
         client = cluster.connect_client()
-        for _ in range(4):
-            log_message(
-                cluster.describe_usage(0), "; open holds:", client.get_table_usage().hold_count
-            )
+        refusal_count, previous_count = 0, None
+        while refusal_count < 4:
+            hold_count = client.get_table_usage().hold_count
+            log_message(cluster.describe_usage(0), "; open holds:", hold_count)
             log_message(
                 *cluster.run_command(
                     "delete-history",
@@ -64,8 +63,10 @@ def check_resumption():
             exit_code, output = cluster.run_command(
                 "transfer", "--from", 1, "--to", 2, "--amount", 1, "--timeout-ms", 8000
             )
-            if exit_code == 0:
+            if exit_code == 0 and (IS_CONTROL or hold_count == 0):
                 return log_message("expected a commit after the deletion, and got one")
+            is_stalled = exit_code != 0 and hold_count == previous_count
+            refusal_count, previous_count = (refusal_count + 1) * is_stalled, hold_count
         raise ProductFault(
             f"expected a commit after all history was deleted, but {client.get_table_usage().hold_count} holds stay overdue, "
             f"and a transfer fails: {output}"
