@@ -2,8 +2,13 @@
 //!
 //! Only a committed entry proves that, because a clock or an uncommitted entry does not bind the next primary.
 
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
+use futures_util::future::select;
+use vsrlog_core::ReplicaStatus;
+use vsrlog_core::message::Role;
 use vsrlog_core::operator::{OperatorCommand, OperatorError};
 use vsrlog_core::types::{OpNumber, Timestamp};
 
@@ -28,7 +33,9 @@ impl Client {
             // Any replica can show such an entry. Only the current primary can show that there is none.
             let mut status = self.find_serving_status().await?;
             if status.commit >= min_op && status.head.timestamp < timestamp {
-                status = self.find_current_status().await?;
+                let direct = pin!(self.find_current_status());
+                let forwarded = pin!(self.request_mark_through_backup(timestamp));
+                status = select(direct, forwarded.map(Ok)).await.factor_first().0?;
             }
             let (primary, view, elapsed_time) = (status.primary, status.view, start_time.elapsed());
             awaited_entry.take_if(|(entry_view, _)| *entry_view != view);
@@ -65,6 +72,25 @@ impl Client {
                 return Err(ClientError::NoQuorum { primary, view, timeout: self.timeout });
             }
             self.sleep_for(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Returns the status of a backup whose log has reached `timestamp`. It serves a client that cannot reach the primary,
+    /// and never returns for one that can.
+    async fn request_mark_through_backup(&self, timestamp: Timestamp) -> ReplicaStatus {
+        loop {
+            self.sleep_for(RETRY_INTERVAL).await;
+            let status = match self.find_serving_status().await {
+                Ok(status) if status.role == Role::Backup => status,
+                _ => continue,
+            };
+            if status.head.timestamp >= timestamp {
+                return status;
+            } else if status.clock.log_time_ms >= Some(timestamp.0 / 1_000_000) {
+                // The next status shows whether the command had an effect.
+                let command = OperatorCommand::MarkTime(timestamp);
+                _ = self.send_operator_command(status.id, &command).await;
+            }
         }
     }
 }

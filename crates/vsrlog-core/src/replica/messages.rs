@@ -121,6 +121,10 @@ impl Replica {
                 query,
             ),
             Payload::Commit(commit) => self.consensus.learn_commit(commit.op),
+            Payload::ForwardingFence(fence) if let Some(timestamp) = fence.find_mark_time() => {
+                // The client repeats its request.
+                _ = self.request_time_mark(timestamp)
+            }
             Payload::ForwardedRequest(..)
             | Payload::ForwardedChecksum(..)
             | Payload::Submissions(..)

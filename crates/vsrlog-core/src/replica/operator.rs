@@ -1,7 +1,7 @@
 //! Passes each command of an operator to the part that executes it.
 
 use crate::entry::Body;
-use crate::message::{Payload, RejectionReason, StatusQuery};
+use crate::message::{ForwardingFence, Payload, RejectionReason, StatusQuery};
 use crate::operator::{
     OperatorCommand, OperatorError, OperatorReply, OperatorResult, decode_command, encode_result,
 };
@@ -17,6 +17,14 @@ impl Replica {
         command: &Body,
     ) {
         let result = match decode_command(command.get_bytes()) {
+            Ok(OperatorCommand::MarkTime(timestamp)) if self.consensus.is_backup() => {
+                let request = ForwardingFence::new_mark_request(timestamp);
+                self.send_to_replica(
+                    self.consensus.get_primary(),
+                    Payload::ForwardingFence(request),
+                );
+                Ok(OperatorReply::MarkTime)
+            }
             Ok(OperatorCommand::MarkTime(timestamp)) => self.request_time_mark(timestamp),
             _ if client.identity.get_role() < ClientRole::Operator => {
                 Err(OperatorError::NotPermitted)
@@ -55,7 +63,7 @@ impl Replica {
         Ok(OperatorReply::TakeCheckpoint)
     }
 
-    fn request_time_mark(&mut self, timestamp: Timestamp) -> OperatorResult {
+    pub(super) fn request_time_mark(&mut self, timestamp: Timestamp) -> OperatorResult {
         let (replica, view) = (self.id, self.consensus.get_view());
         let primary =
             self.consensus.find_primary_mut().ok_or(OperatorError::NotPrimary { replica, view })?;

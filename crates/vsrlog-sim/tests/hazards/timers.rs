@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use vsrlog_core::entry::EntryKind;
+use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::{Instant, ReplicaId};
 use vsrlog_sim::{A, B, C, CallOptions, ClientId, Cluster, ClusterOptions, Stage};
 
@@ -45,6 +46,21 @@ fn state_machine_without_deadlines_gets_no_entries() {
     cluster.commit_request(client);
     cluster.run_for(DELAY);
     assert_eq!(count_timer_entries(&cluster), [0, 0]);
+}
+
+#[test]
+fn backup_forwards_the_request_for_a_time_mark() {
+    let (mut cluster, client) = start_cluster(None);
+    cluster.run_for(SECOND);
+    let primary = cluster.find_primary().unwrap();
+    let backup = cluster.iter_replicas().find(|&replica| replica != primary).unwrap();
+    let timestamp = cluster.get_wall_time(primary);
+
+    cluster.send_operator_command(client, backup, &OperatorCommand::MarkTime(timestamp));
+    cluster.run_for(SECOND);
+
+    assert_eq!(count_timer_entries(&cluster), [0, 1]);
+    assert!(cluster.get_status(backup).head.timestamp >= timestamp);
 }
 
 #[test]
@@ -155,18 +171,13 @@ fn try_request_without_free_space(cluster: &mut Cluster, client: ClientId) -> bo
     cluster.wait_for_result(call).is_ok()
 }
 
-/// Fills all disks, and calls `run_action` after each refused request for twice `DELAY`.
-fn keep_disks_full(
-    cluster: &mut Cluster,
-    client: ClientId,
-    mut run_action: impl FnMut(&mut Cluster),
-) {
+/// Fills all disks, and expects them to refuse requests for twice `DELAY`.
+fn keep_disks_full(cluster: &mut Cluster, client: ClientId) {
     let is_full = (0..1_000).any(|_| !try_request_without_free_space(cluster, client));
     assert!(is_full, "the disks do not fill\n{cluster}");
     let (view, end_time) = (cluster.get_status(A).view, cluster.get_time() + DELAY * 2);
     while cluster.get_time() < end_time {
         assert!(!try_request_without_free_space(cluster, client));
-        run_action(cluster);
     }
     assert_eq!(cluster.get_status(A).view, view);
     assert_eq!(cluster.count_committed_entries(EntryKind::TimeStep), 0);
@@ -184,21 +195,7 @@ fn free_disks(cluster: &Cluster) {
 #[test]
 fn time_with_full_disks_does_not_count_toward_a_timer() {
     assert_outage_extends_timer(|cluster, client, _| {
-        keep_disks_full(cluster, client, |_| {});
-        free_disks(cluster);
-    });
-}
-
-#[test]
-fn commits_on_full_disks_do_not_end_the_outage() {
-    assert_outage_extends_timer(|cluster, operator, _| {
-        let client = cluster.add_client();
-        // Full disks admit the registration of an operator.
-        keep_disks_full(cluster, client, |cluster| {
-            cluster.restart_client(operator);
-            cluster.submit_request(operator);
-        });
-        assert!(cluster.count_committed_entries(EntryKind::Register) >= 40, "{cluster}");
+        keep_disks_full(cluster, client);
         free_disks(cluster);
     });
 }
@@ -207,7 +204,7 @@ fn commits_on_full_disks_do_not_end_the_outage() {
 fn deletion_on_full_disks_gets_the_current_time() {
     let (mut cluster, operator) = start_cluster(Some(DELAY));
     let client = cluster.add_client();
-    keep_disks_full(&mut cluster, client, |_| {});
+    keep_disks_full(&mut cluster, client);
     for _ in 0..2 {
         cluster.run_for(SECOND / 10);
         let start_time = cluster.get_wall_time(cluster.find_primary().unwrap());
@@ -225,7 +222,7 @@ fn time_with_full_disks_counts_toward_ages_only_if_the_state_machine_selects_tha
         options.protocol.counts_time_with_full_disks = is_counted;
         let (mut cluster, client) = start_with_options(options.with_checkpoints());
         let op = cluster.commit_request(client).op;
-        keep_disks_full(&mut cluster, client, |_| {});
+        keep_disks_full(&mut cluster, client);
         free_disks(&cluster);
         cluster.commit_request(client);
         cluster.wait_for_convergence();

@@ -113,3 +113,19 @@ impl ServiceTime {
         (self.origin, self.past_outage_duration) = (sample, Duration::ZERO);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn commits_on_full_disks_do_not_end_the_outage() {
+        let (mut service_time, mut sample) = (ServiceTime::default(), MonotonicSample::default());
+        for commit in 0..100 {
+            let cause = (commit < 99).then_some(StallCause::NoSpace);
+            service_time.record_progress(sample.elapsed_time, OpNumber(commit), cause);
+            sample.elapsed_time = sample.elapsed_time + MIN_OUTAGE / 4;
+        }
+        assert_eq!(service_time.compute_duration(sample), MIN_OUTAGE / 4);
+    }
+}
