@@ -95,6 +95,13 @@ def put_values(cluster, first):
     return 100 * (result.returncode == 0)
 
 
+def try_checkpoint(cluster):
+    """Requests a checkpoint, and returns whether one has the whole log. The replica may have saved that by itself."""
+    cluster.run_command("checkpoint", check=False)
+    statuses = cluster.list_statuses()
+    return any(status["checkpoint"]["head"]["op"] == status["head"]["op"] for status in statuses)
+
+
 def check_restart():
     run_shell(
         f"mkdir pool disk && touch device && mount -t tmpfs tmpfs pool && truncate -s {IMAGE_SIZE} pool/image"
@@ -111,7 +118,7 @@ def check_restart():
         value_count = 0
         for _ in range(3):
             value_count += put_values(cluster, value_count)
-            cluster.take_checkpoint()
+            wait_until(lambda: try_checkpoint(cluster), 60, "no checkpoint has the whole log")
         run_shell("sync -f disk")
         path = os.path.join(cluster.get_data_directory(0), "store", "state.header")
         last_index = (os.path.getsize(path) - 1) // BLOCK_SIZE

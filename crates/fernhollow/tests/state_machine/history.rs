@@ -459,6 +459,7 @@ fn time_boundary_after_a_deletion_ignores_deleted_transfers_from_before_a_reset(
         ledger.now_ms = START_MS + offset_ms;
         assert_eq!(ledger.create_transfer(build_transfer(ledger.now_ms, 0)), TransferResult::Ok);
     }
+    ledger.delete_before_op(3);
     ledger.delete_before_time(START_MS + 30).unwrap();
     for _ in 0..2 {
         let ops = [15, 20, 30, 40].map(|offset_ms| ledger.find_time_boundary(START_MS + offset_ms));
