@@ -201,6 +201,18 @@ fn one_trusted_disk_of_two_voters_waives_the_check_for_both() {
 }
 
 #[test]
+fn key_revocation_of_an_earlier_epoch_prevents_no_view() {
+    for (epoch, has_view) in [(0, true), (1, false), (2, false)] {
+        let mut replicas = [0, 1].map(|id| start_replica(create_options_with_standby(id), false));
+
+        replicas[0].handle_key_revocation(Epoch(epoch));
+        run_replicas(&mut replicas, 0);
+
+        assert_eq!(replicas[0].get_status().role == Role::Primary, has_view, "epoch {epoch}");
+    }
+}
+
+#[test]
 fn only_a_removal_notification_of_a_later_epoch_prevents_a_view() {
     for (epoch, has_view) in [(1, true), (2, false)] {
         let mut replicas = [0, 1].map(|id| start_replica(create_options_with_standby(id), false));
