@@ -72,7 +72,7 @@ A silent or erased peer is no evidence, and a timeout ends only the wait for a c
 | Part of the state | Evidence |
 |---|---|
 | The stored checkpoint | A quorum has a checkpoint there or later, and the digests are compared. Or a replica has stored that a quorum had it, and the heard directories do not refute that. |
-| The requests after it | A peer has an equal later checkpoint. Or the executable is unchanged, and so are those of most voters, or of all that have a record. Or the replica has stored that most voters ran its executable while its log received those requests. Or a peer that answers had such evidence. Or too few logs held them for a commit. |
+| The requests after it | A peer has an equal later checkpoint. Or the executable is unchanged, and so are those of most voters, or of all that have a record while none [has heard of another](bugs/erased-disks-hide-previous-executable.md). Or the replica has stored that most voters ran its executable while its log received those requests. Or a peer that answers had such evidence. Or too few logs held them for a commit. |
 
 The confirmed op, the op of the majority and the executable use fields of the verdict's record that are zero without a verdict, so neither the format nor the wire version changes.
 
@@ -85,9 +85,10 @@ The confirmed op, the op of the majority and the executable use fields of the ve
 | Wait for the confirmation only from linked peers at a shutdown | Failed in 3 of 24 shutdowns at a load average of 300, probably because a paused peer was unlinked. A peer now counts for a second. |
 | Let an erased replica save nothing before a peer answers | Failed in seed 2420: the owner of an unconfirmed checkpoint waited for the erased ones. They may now save on their way to it. |
 
-Three exceptions remain, because the alternative stops a correct cluster:
+Four exceptions remain, because the alternative stops a correct cluster:
 
-- If all peers that could confirm a checkpoint have full disks, its owner answers. Nothing else could receive the deletion that frees them.
+- If all peers that could confirm a checkpoint have full disks, its owner answers with verified logic or the consent. Nothing else could receive the deletion that frees them.
+- A checkpoint of 0.2.0 is [presumed to be confirmed](bugs/break2-replay-3-upgrade-hangs-beside-replaced-disk.md) if the only peers that could have compared it are erased.
 - A replica whose log cannot reach a peer's checkpoint fetches that one, confirmed or not, and its copy then counts toward the quorum.
 - The [output check](bugs/caveats-2-restored-replica-pays-twice.md) releases a reply after 400 ms. Its reference can be a single replica, whose failure the cluster must survive.
 

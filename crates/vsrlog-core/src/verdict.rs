@@ -83,6 +83,7 @@ pub struct VerdictRecord {
     /// [`Dispute::participants`], the `reply_checksum` of [`Verdict::Outvoted`], or see [`Self::with_executable`].
     participants_or_checksum: u32,
     kind: u16,
+    /// Without a verdict, [`Self::has_other_executable`].
     is_in_replies: u16,
 }
 
@@ -148,6 +149,23 @@ impl VerdictRecord {
     /// they do. Only the superblock has it.
     pub(crate) fn get_majority_op(&self) -> OpNumber {
         if self.kind == Self::NO_VERDICT { self.last_op } else { OpNumber(0) }
+    }
+
+    /// Sets the result of [`has_other_executable`](Self::has_other_executable), unless there is a verdict.
+    pub(crate) fn with_other_executable(self, has_other_executable: bool) -> Self {
+        let is_in_replies = has_other_executable.into();
+        if self.kind == Self::NO_VERDICT { Self { is_in_replies, ..self } } else { self }
+    }
+
+    /// Returns whether the replica knows of a voter with another executable, which may have given the clients their
+    /// results.
+    pub(crate) fn has_other_executable(&self) -> bool {
+        self.kind == Self::NO_VERDICT && self.is_in_replies != 0
+    }
+
+    /// Returns whether the replica's stored record shows that its executable is not that of most voters.
+    pub fn has_minority_executable(&self) -> bool {
+        self.has_other_executable() && self.get_majority_op() == OpNumber(0)
     }
 
     /// Adds the low bits of `executable_id`, unless there is a verdict. Only a heartbeat has them.

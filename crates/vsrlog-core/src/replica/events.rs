@@ -244,4 +244,10 @@ impl Replica {
     pub fn is_ready_to_stop(&self) -> bool {
         self.liveness.get_handover().is_ready_to_stop(&create_context!(self))
     }
+
+    /// Returns the last request if the shutdown has ended the quorum, and its checkpoint has timed out. A changed
+    /// executable then needs the operator's consent.
+    pub fn find_unsaved_shutdown_op(&self) -> Option<OpNumber> {
+        self.state.find_unsaved_shutdown_op(&create_context!(self))
+    }
 }

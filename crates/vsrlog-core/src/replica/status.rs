@@ -229,7 +229,7 @@ pub enum WaitReason {
     #[error(
         "the replica answers once a checkpoint has shown that its replay of the log gave the state of \
          its peers; if no replica is ready, start every member, with the previous binary if that has \
-         changed. If a member is lost and this binary gives the same results, set \
+         changed. If a member is lost or its disk is full, and this binary gives the same results, set \
          protocol.accepted_executable_op to the commit number"
     )]
     ReplayCheck,
@@ -360,7 +360,13 @@ impl Replica {
             .or_else(|| self.find_quorum_wait())
             .or_else(|| self.find_local_wait())
             .or_else(|| self.state.get_determinism().find_divergence_wait())
-            .or_else(|| self.find_executor_wait())
+            .or_else(|| {
+                // The executor then waits for the comparison of a written checkpoint.
+                let is_comparing = !self.state.get_replay_check().is_finished()
+                    && self.state.get_checkpoints().find_uncompared().is_some();
+                let reason = self.find_executor_wait()?;
+                Some(if is_comparing { WaitReason::ReplayCheck } else { reason })
+            })
             .or_else(|| self.find_service_wait())
             .or_else(|| self.find_member_wait())
     }

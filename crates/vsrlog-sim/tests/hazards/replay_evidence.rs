@@ -1,9 +1,12 @@
 //! The evidence with which a restarted replica answers: stored confirmations, and the executables of the voters.
 
-use vsrlog_core::TraceEvent;
 use vsrlog_core::message::RecoveryState;
+use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::{OpNumber, ReplicaId};
-use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, Nondeterminism, Stage};
+use vsrlog_core::{TraceEvent, WaitReason};
+use vsrlog_sim::{
+    A, B, C, CallOptions, ClientId, Cluster, ClusterOptions, HistoryOptions, Nondeterminism, Stage,
+};
 
 use crate::replay::*;
 use crate::script::*;
@@ -64,6 +67,98 @@ fn silent_voter_does_not_count_as_unchanged_after_another_restart() {
 
     restart_with_executable(&mut cluster, &[A], 1);
     assert_all_respond(&mut cluster, client);
+}
+
+/// Erases the disk of `replica`, and waits until the executable `id` has recovered the log on it.
+fn replace_disk(cluster: &mut Cluster, replica: ReplicaId, id: u64) {
+    cluster.kill_replica(replica);
+    cluster.erase_disk(replica);
+    restart_with_executable(cluster, &[replica], id);
+    cluster.wait_until(|cluster| cluster.get_status(replica).standing == RecoveryState::Verified);
+    cluster.run_for(SECOND);
+}
+
+#[test]
+fn changed_executable_needs_consent_after_every_record_of_the_previous_one_is_erased() {
+    for (upgraded, erased) in [(&[C][..], &[A, B][..]), (&[], &[A, B, C]), (&[], &[A, B, C, A, B])]
+    {
+        let (mut cluster, client) = start_with_large_state(3);
+        upgrade_in_turn(&mut cluster, client, upgraded, UPGRADED_EXECUTABLE_ID);
+        cluster.commit_request(client);
+        cluster.run_for(SECOND / 10);
+        [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+        // No replica finishes or refuses its replay while the disks are replaced.
+        [A, B, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Apply));
+        restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
+        cluster.run_for(SECOND);
+        erased.iter().for_each(|&id| replace_disk(&mut cluster, id, UPGRADED_EXECUTABLE_ID));
+
+        [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+        [A, B, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Apply));
+        cluster.run_for(SECOND);
+        restart_replicas(&mut cluster, &[A, B, C], None);
+        assert_none_is_ready(&mut cluster, &[A, B, C]);
+
+        cluster.set_accepted_executable_op(C, OpNumber(u64::MAX));
+        restart_replicas(&mut cluster, &[C], None);
+        assert_replicas_respond(&mut cluster, client, &[A, B, C]);
+    }
+}
+
+#[test]
+fn unchanged_executable_needs_no_consent_after_every_disk_is_erased() {
+    let (mut cluster, client) = start_with_large_state(3);
+    [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+    [A, B, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Apply));
+    restart_replicas(&mut cluster, &[A, B, C], None);
+    cluster.run_for(SECOND);
+    [A, B, C].into_iter().for_each(|replica| replace_disk(&mut cluster, replica, 1));
+    [A, B, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Apply));
+    assert_replicas_respond(&mut cluster, client, &[A, B, C]);
+}
+
+#[test]
+fn unconfirmed_checkpoint_beside_full_disks_needs_space_or_consent() {
+    for is_accepted in [false, true] {
+        let history = Some(HistoryOptions::default());
+        let mut options = ClusterOptions { history, ..create_options(3) };
+        options.storage.segment_size = 64 << 10;
+        let (mut cluster, client) = start_with_options(options);
+        cluster.run_for(2 * SECOND);
+        [A, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+        let op = cluster.commit_request(client).op;
+        cluster.send_operator_command(client, A, &OperatorCommand::TakeCheckpoint);
+        cluster.wait_until(|cluster| cluster.get_status(B).checkpoint.head.op > op);
+        let is_full = |cluster: &Cluster, id| {
+            cluster.get_status(id).wait_reason == Some(WaitReason::DiskFull)
+        };
+        let deadline = cluster.get_time() + 3 * SECOND;
+        while !(is_full(&cluster, A) && is_full(&cluster, C)) {
+            assert!(cluster.get_time() < deadline, "the disks do not fill\n{cluster}");
+            for disk in [A, C].map(|replica| cluster.get_disk(replica).get_memory()) {
+                disk.set_capacity(disk.count_used_bytes());
+            }
+            let options =
+                CallOptions { request_size: 8 << 10, timeout: SECOND, ..Default::default() };
+            let call = cluster.submit_request_with(client, options);
+            drop(cluster.wait_for_result(call));
+        }
+        [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+        cluster.run_for(SECOND);
+
+        cluster.set_accepted_executable_op(B, OpNumber(if is_accepted { u64::MAX } else { 0 }));
+        restart_replicas(&mut cluster, &[A, B, C], None);
+        [A, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+        cluster.run_for(10 * SECOND);
+        let read = cluster.start_read(client, B);
+        cluster.run_for(5 * SECOND);
+        let has_answered = matches!(cluster.get_result(read), Some(Ok(_)));
+        assert_eq!(has_answered, is_accepted, "{cluster}");
+
+        [A, C].into_iter().for_each(|id| cluster.get_disk(id).get_memory().set_capacity(u64::MAX));
+        [A, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
+        assert_replicas_respond(&mut cluster, client, &[A, B, C]);
+    }
 }
 
 #[test]

@@ -76,6 +76,13 @@ pub enum ReplicaError {
          protocol.accepted_executable_op = {last_op}"
     )]
     UnrecordedExecutable { last_op: OpNumber },
+    /// A shutdown has ended the quorum, and its checkpoint of the requests up to `last_op` has timed out. Nothing is lost.
+    #[error(
+        "the shutdown timed out before a checkpoint covered the requests up to op {last_op}. The data directory is \
+         intact, but a changed binary may refuse it; before an upgrade, start this binary, run `checkpoint`, and shut \
+         the cluster down again"
+    )]
+    ShutdownCheckpointTimeout { last_op: OpNumber },
     /// The application's `method` panicked with `message`, at `op`.
     #[error("{method} panicked at op {op}: {message}")]
     StateMachinePanic { method: &'static str, op: OpNumber, message: String },

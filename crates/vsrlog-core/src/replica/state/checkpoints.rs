@@ -95,7 +95,7 @@ impl Checkpoints {
     }
 
     /// Returns the checkpoint that is written and not saved, and its digest.
-    pub(super) fn find_uncompared(&self) -> Option<(CheckpointDescriptor, u64)> {
+    pub(in crate::replica) fn find_uncompared(&self) -> Option<(CheckpointDescriptor, u64)> {
         let Stage::Comparing { descriptor, manifest, .. } = &self.stage else { return None };
         Some((*descriptor, manifest.get_digest()))
     }

@@ -115,7 +115,7 @@ impl ReplayInputs<'_> {
     }
 
     /// Returns whether the peers that have yet to save a checkpoint at `op` all have full disks. Only a replica that
-    /// answers can receive the deletion that frees them.
+    /// answers can receive the deletion that frees them, so verified logic or the consent then ends the wait.
     fn is_confirmation_out_of_space(&self, op: OpNumber) -> bool {
         let mut pending =
             self.recent_heartbeats.iter().filter(|heartbeat| heartbeat.checkpoint.head.op < op);
@@ -235,6 +235,10 @@ impl ReplayCheck {
         self.consent.is_erased()
     }
 
+    pub(super) fn has_other_executable(&self) -> bool {
+        self.consent.has_other_executable()
+    }
+
     /// Records the executable in `heartbeat`, which may be this replica's own. Once the check has finished, returns
     /// the [majority op](crate::verdict::VerdictRecord::get_majority_op) to store.
     pub(super) fn update_majority_op(
@@ -243,7 +247,7 @@ impl ReplayCheck {
         sender: ReplicaId,
         heartbeat: &Heartbeat,
     ) -> Option<OpNumber> {
-        self.consent.record_heartbeat(sender, heartbeat, context.config);
+        self.consent.record_heartbeat(context, sender, heartbeat, self.is_finished());
         let op = if self.consent.is_majority_executable(context) { u64::MAX } else { 0 };
         self.is_finished().then_some(OpNumber(op))
     }
@@ -435,8 +439,9 @@ impl ReplayCheck {
                 let peer_op = heartbeat.checkpoint.head.op;
                 peer_op > op || peer_op == op && heartbeat.checkpoint_digest == 0
             });
+        let is_exempt = self.consent.is_accepted() && inputs.is_confirmation_out_of_space(op);
         inputs.saved_op == op && is_comparison_pending
-            || inputs.find_confirmed_op() < op && !inputs.is_confirmation_out_of_space(op)
+            || inputs.find_confirmed_op() < op && !is_exempt
     }
 
     fn evaluate_state(&self, inputs: &ReplayInputs<'_>) -> ReplayDecision {

@@ -5,7 +5,8 @@
 //!
 //! A replica's record does not show which executable ran while that replica was down. So an unchanged one needs more:
 //! most voters report an unchanged record too, or it has stored that most voters ran its executable when its log
-//! received the requests. A silent voter may be changed, and an erased one has no vote.
+//! received the requests. A silent voter may be changed, and an erased one has no vote. A replica stores that it has
+//! heard of another executable, because the disks that record that one can be erased later.
 //!
 //! An orderly shutdown can leave requests after its checkpoint, but only in too few logs to have been committed. They
 //! have no earlier results. The replicas recognize them by reporting what their logs held at the boot.
@@ -29,10 +30,21 @@ pub(super) struct ReplayConsent {
     majority_op: OpNumber,
     /// The members that have last finished a replay with the running executable.
     equal_members: ReplicaSet,
+    /// The members that have last finished a replay with another one.
+    other_members: ReplicaSet,
+    /// See [`VerdictRecord::has_other_executable`](crate::verdict::VerdictRecord::has_other_executable).
+    has_other_executable: bool,
     /// The last op that this replica can have acknowledged before this boot.
     boot_head_op: OpNumber,
     /// The last replayed request up to `boot_head_op`.
     last_held_op: OpNumber,
+}
+
+impl ProtocolConfig {
+    /// Returns whether another executable may give other results for the same requests.
+    pub(super) fn may_need_consent(&self) -> bool {
+        self.checks_replay && !self.has_verified_logic
+    }
 }
 
 /// How far a replay has come.
@@ -68,6 +80,7 @@ impl ReplayConsent {
                 || config.accepted_executable_op.max(config.accepted_replay_op)
                     > stored.checkpoint.head.op.0,
             majority_op: stored.get_majority_op(),
+            has_other_executable: stored.durable_state.verdict.has_other_executable(),
             boot_head_op: if has_lost_data { OpNumber(u64::MAX) } else { stored.head.op },
             ..Self::default()
         }
@@ -81,6 +94,14 @@ impl ReplayConsent {
         self.executable == ExecutableState::Erased
     }
 
+    pub(super) fn is_accepted(&self) -> bool {
+        self.is_accepted
+    }
+
+    pub(super) fn has_other_executable(&self) -> bool {
+        self.has_other_executable
+    }
+
     /// With the consent, the peers count a changed executable as unchanged, because it may need their checkpoints to
     /// finish its own check.
     pub(super) fn describe_executable(&self, progress: ReplayProgress) -> ExecutableState {
@@ -92,17 +113,36 @@ impl ReplayConsent {
         }
     }
 
-    /// Records the executable in `heartbeat`, which may be this replica's own.
+    /// Records the executable in `heartbeat`, which may be this replica's own. `is_finished` tells whether this replica
+    /// has finished its check.
     pub(super) fn record_heartbeat(
         &mut self,
+        context: &StepContext,
         sender: ReplicaId,
         heartbeat: &Heartbeat,
-        config: &ProtocolConfig,
+        is_finished: bool,
     ) {
-        match heartbeat.verdict.has_executable(config.executable_id) {
-            _ if heartbeat.replay.stage != ReplayStage::Finished => {}
-            true => self.equal_members.insert(sender),
-            false => self.equal_members.remove(sender),
+        if !context.config.may_need_consent() {
+            return;
+        }
+        let is_equal = heartbeat.verdict.has_executable(context.config.executable_id);
+        // A verdict takes the field of the executable.
+        let is_other = !is_equal && heartbeat.verdict.find_verdict().is_none();
+        if heartbeat.replay.stage == ReplayStage::Finished {
+            for (members, is_member) in
+                [(&mut self.equal_members, is_equal), (&mut self.other_members, is_other)]
+            {
+                if is_member { members.insert(sender) } else { members.remove(sender) }
+            }
+        }
+        let voters = context.consensus.get_membership().get_voters();
+        if is_finished {
+            self.has_other_executable = !self.is_majority_executable(context)
+                && self.other_members.iter().any(|id| voters.contains(id));
+        } else if sender != context.id && voters.contains(sender) {
+            self.has_other_executable |= is_other
+                || heartbeat.replay.executable == ExecutableState::Changed
+                || heartbeat.verdict.has_other_executable();
         }
     }
 
@@ -143,9 +183,10 @@ impl ReplayConsent {
         let erased_count = count_reports(&[ExecutableState::Erased], executable, context);
         let unchanged_states = [ExecutableState::Unchanged, ExecutableState::Majority];
         let unchanged_count = count_reports(&unchanged_states, executable, context);
-        // If no voter is changed or silent, no record of another executable is left.
-        let has_unchanged_majority =
-            2 * unchanged_count > voter_count || unchanged_count + erased_count == voter_count;
+        // No voter is changed or silent, and none has heard of another executable.
+        let is_only_executable =
+            unchanged_count + erased_count == voter_count && !self.has_other_executable;
+        let has_unchanged_majority = 2 * unchanged_count > voter_count || is_only_executable;
         let may_peer_accept = has_unchanged_majority
             || (inputs.recent_heartbeats.iter())
                 .any(|heartbeat| heartbeat.replay.executable == ExecutableState::Majority);
@@ -166,7 +207,7 @@ impl ReplayConsent {
                 has_unchanged_majority || has_finished_peer || is_compared_later
             }
             ExecutableState::Erased => {
-                erased_count == voter_count || has_finished_peer || is_compared_later
+                is_only_executable && unchanged_count == 0 || has_finished_peer || is_compared_later
             }
             ExecutableState::Changed => false,
         };

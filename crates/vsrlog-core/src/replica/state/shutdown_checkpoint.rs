@@ -115,6 +115,20 @@ impl StateManager {
         (MAX_DELAY + extension).min(MAX_EXTENDED_DELAY)
     }
 
+    /// Returns the last request if the time limit of a final shutdown has expired before a checkpoint covered it, and
+    /// another executable would need the consent to replay it.
+    pub(in crate::replica) fn find_unsaved_shutdown_op(
+        &self,
+        context: &StepContext,
+    ) -> Option<OpNumber> {
+        let (shutdown, op) = (self.shutdown_checkpoint?, self.apply_feed.get_last_request_op());
+        let is_unsaved = context.config.may_need_consent()
+            && self.is_shutdown_final(context)
+            && context.get_now() - shutdown.started_at >= self.compute_max_delay(context, shutdown)
+            && op > context.consensus.get_log().get_checkpoint().head.op;
+        is_unsaved.then_some(op)
+    }
+
     pub(in crate::replica) fn must_delay_shutdown(
         &self,
         context: &StepContext,

@@ -1,13 +1,13 @@
 //! What a replica does about its verdict: it saves it, stops, or obeys an operator.
 
-use crate::message::Heartbeat;
+use crate::message::{ExecutableState, Heartbeat};
 use crate::operator::{OperatorError, OperatorReply, OperatorResult};
 use crate::replica::WaitReason;
 use crate::replica::action::{Action, Actions, FatalError, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::state::StateManager;
 use crate::replica::state::determinism::Determinism;
-use crate::types::ReplicaId;
+use crate::types::{OpNumber, ReplicaId, ReplicaSet};
 use crate::verdict::Verdict;
 
 impl Determinism {
@@ -25,6 +25,26 @@ impl Determinism {
     }
 }
 
+/// Returns whether erased voters may have completed a quorum with this replica's checkpoint at `op`, and no member can
+/// compare it any more. The other voters lack it, and a changed executable saves no checkpoint on its way there.
+fn is_confirmation_erased(context: &StepContext, op: OpNumber) -> bool {
+    let select_peers = |state| -> ReplicaSet {
+        (context.peers.iter_last_heartbeats())
+            .filter(|(_, heartbeat)| heartbeat.replay.executable == state)
+            .map(|(id, _)| id)
+            .collect()
+    };
+    let erased = select_peers(ExecutableState::Erased);
+    let changed = select_peers(ExecutableState::Changed);
+    let membership = context.consensus.get_membership();
+    let is_unable = |id| id == context.id || erased.contains(id) || changed.contains(id);
+    membership.count_voters(erased.iter()) > 0
+        && membership.compute_weight(erased.iter().chain([context.id]))
+            >= membership.get_replication_quorum()
+        && membership.get_voters().iter().all(is_unable)
+        && context.peers.iter_last_heartbeats().all(|(_, peer)| peer.checkpoint.head.op < op)
+}
+
 impl StateManager {
     /// Compares the results in `heartbeat`, which may be this replica's own, with those of others.
     pub(in crate::replica) fn compare_results(
@@ -38,6 +58,12 @@ impl StateManager {
         }
         if let Some(op) = self.replay_check.update_majority_op(context, sender, heartbeat) {
             self.determinism.majority_op = op;
+        }
+        self.determinism.has_other_executable = self.replay_check.has_other_executable();
+        if let Some(op) = self.determinism.find_pending_unrecorded_op()
+            && is_confirmation_erased(context, op)
+        {
+            self.determinism.confirmed_op = self.determinism.confirmed_op.and(Some(op));
         }
         let saved = (
             context.consensus.get_log().get_checkpoint().manifest,

@@ -63,10 +63,12 @@ pub(in crate::replica) struct Determinism {
     /// See [`VerdictRecord::find_confirmed_op`]. Fixed logic cannot diverge, so it saves that write.
     confirmed_op: Option<OpNumber>,
     /// The op of the boot's checkpoint if a release up to 0.2.0 saved it, and so recorded no confirmation. One equal
-    /// peer confirms it, and verified logic needs none.
+    /// peer confirms it, and so do erased peers if no other voter can compare it. Verified logic needs none.
     unrecorded_op: Option<OpNumber>,
     /// See [`VerdictRecord::get_majority_op`].
     majority_op: OpNumber,
+    /// See [`VerdictRecord::has_other_executable`].
+    has_other_executable: bool,
     /// The peers that this replica has recently heard.
     heard: ReplicaSet,
     verdict: Option<Verdict>,
@@ -97,7 +99,7 @@ impl Determinism {
         let confirmed_op = record.find_confirmed_op().or(presumed_op).unwrap_or_default();
         let confirmed_op = config.checks_replay.then_some(confirmed_op);
         let must_stop = record.find_outvoted_checkpoint(stored.checkpoint.head.op).is_some();
-        Self {
+        let mut determinism = Self {
             own_id,
             is_independent: true,
             boot_manifest: stored.checkpoint.manifest,
@@ -111,10 +113,13 @@ impl Determinism {
             confirmed_op,
             unrecorded_op,
             majority_op: stored.get_majority_op(),
+            has_other_executable: record.has_other_executable(),
             latest_kept_op: record.kept_op,
-            written: (record.with_confirmed_op(confirmed_op), shared_op),
             ..Self::default()
-        }
+        };
+        determinism.written =
+            (record.with_confirmed_op(determinism.find_stored_confirmed_op()), shared_op);
+        determinism
     }
 
     pub(super) fn set_own_marks(&mut self, latest: ReplyMark, periodic: ReplyMark) {
@@ -244,14 +249,31 @@ impl Determinism {
 
     /// Returns the record for the superblock, from which a backup learns whether the checkpoint is confirmed.
     pub(in crate::replica) fn get_stored_record(&self) -> VerdictRecord {
-        self.get_record().with_confirmed_op(self.confirmed_op).with_majority_op(self.majority_op)
+        (self.get_record().with_confirmed_op(self.find_stored_confirmed_op()))
+            .with_majority_op(self.majority_op)
+            .with_other_executable(self.has_other_executable)
+    }
+
+    /// Returns `unrecorded_op` while that checkpoint is the latest one, and is not confirmed.
+    fn find_pending_unrecorded_op(&self) -> Option<OpNumber> {
+        let is_latest = self.own_manifests.iter().all(|&manifest| manifest == self.boot_manifest);
+        self.unrecorded_op.filter(|&op| is_latest && self.get_confirmed_op() < op)
+    }
+
+    /// A pending checkpoint of an earlier release remains without a record, so that the next boot recognizes it too.
+    fn find_stored_confirmed_op(&self) -> Option<OpNumber> {
+        self.confirmed_op.filter(|_| self.find_pending_unrecorded_op().is_none())
     }
 
     /// Returns the record for a heartbeat.
     pub(super) fn describe_verdict(&self, config: &ProtocolConfig) -> VerdictRecord {
         let record = self.get_record().with_confirmed_op(self.confirmed_op);
-        let may_need_consent = config.checks_replay && !config.has_verified_logic;
-        if may_need_consent { record.with_executable(config.executable_id) } else { record }
+        if !config.may_need_consent() {
+            return record;
+        }
+        record
+            .with_executable(config.executable_id)
+            .with_other_executable(self.has_other_executable)
     }
 
     /// Returns the op of this replica's last checkpoint that its peers have confirmed.

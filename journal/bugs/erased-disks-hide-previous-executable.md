@@ -1,0 +1,9 @@
+# Erased disks hid the previous executable
+
+- **Found by:** the fix of [break-final-1](break-final-1-restart-forgets-changed-voter.md), which left this case open.
+- **Symptom:** After a crash, a changed executable replayed confirmed requests without consent, if every disk that recorded the previous one was erased before any replica was ready.
+- **Cause:** If all voters were unchanged or erased, nothing showed that another executable had run.
+- **Fix:** An erased replica gets its log only from peers that it hears. So a replica stores that it has heard a voter which is changed, runs another executable, or has stored the same.
+  Its heartbeats report that, and it then needs an unchanged majority, a finished peer or the consent. A finished replica keeps the mark only while its executable is that of a minority.
+- **Tests:** `replay_evidence::changed_executable_needs_consent_after_every_record_of_the_previous_one_is_erased`, and `replay_evidence::unchanged_executable_needs_no_consent_after_every_disk_is_erased` for the correct cluster.
+- **Cost:** Up to two more writes of the superblock per replica in an upgrade. If half of the voters are erased after a crash in an upgrade, the rest may need the consent.
