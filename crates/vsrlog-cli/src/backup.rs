@@ -170,9 +170,7 @@ fn run_create<S: StateMachine>(
     let mut options = BackupOptions::default().with_state_machine::<S>();
     (options.rate_mib_s, options.repairs) = (arguments.rate_mib_s, arguments.repair);
     options.skipped_ops.clone_from(&arguments.skip_ops);
-    options.allows_unconfirmed_checkpoint = Some(
-        arguments.allow_unconfirmed_checkpoint || arguments.offline && S::has_verified_logic(),
-    );
+    options.allows_unconfirmed_checkpoint = arguments.allow_unconfirmed_checkpoint;
     if !arguments.offline {
         let connector = create_connector(&config, STATUS_TIMEOUT)?;
         let timeout = Duration::from_millis(arguments.timeout_ms.into());

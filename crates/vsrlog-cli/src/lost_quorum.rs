@@ -97,8 +97,8 @@ pub(crate) fn run_command<S: StateMachine>(
     if arguments.allow_unmarked_directories {
         source_directories = source_directories.with_unmarked_directories_allowed();
     }
-    if !arguments.allow_unconfirmed_checkpoint && !S::has_verified_logic() {
-        source_directories = source_directories.with_confirmation_required();
+    if arguments.allow_unconfirmed_checkpoint {
+        source_directories = source_directories.with_unconfirmed_checkpoint_allowed();
     }
     let new_config = source_directories
         .create_cluster(&arguments.directory, &locations)

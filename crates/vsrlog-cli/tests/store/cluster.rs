@@ -282,7 +282,8 @@ fn forced_cluster_reads_damaged_pages_from_another_directory() {
             Survivors::read_directories_with_stores(config, &directories, |checkpoint| {
                 state_machine.restore(checkpoint)
             })
-            .unwrap();
+            .unwrap()
+            .with_unconfirmed_checkpoint_allowed();
 
         let is_intact =
             survivors.get_survivors().iter().map(|survivor| survivor.restorable_head.is_some());
@@ -368,7 +369,9 @@ fn backups_and_a_forced_cluster_have_the_whole_state() {
     fixture.run_round();
     fixture.cluster.stop_all_replicas().unwrap();
     let mut state_machine = Stored::<Map>::default();
-    let (location, options) = (directory.join("stopped"), BackupOptions::default());
+    let (location, mut options) = (directory.join("stopped"), BackupOptions::default());
+    // The replicas may have stopped before they stored the confirmation.
+    options.allows_unconfirmed_checkpoint = true;
     create_backup_with_store(&config, &data_directories[0], location, &options, |checkpoint| {
         Stored::<Map>::default().restore(checkpoint)
     })
@@ -379,7 +382,8 @@ fn backups_and_a_forced_cluster_have_the_whole_state() {
         Survivors::read_directories_with_stores(&config, &data_directories, |checkpoint| {
             state_machine.restore(checkpoint)
         })
-        .unwrap();
+        .unwrap()
+        .with_unconfirmed_checkpoint_allowed();
     assert!(
         source_directories.get_survivors().iter().all(|source| source.restorable_head.is_some())
     );

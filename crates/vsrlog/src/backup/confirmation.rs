@@ -26,9 +26,13 @@ fn is_confirmed(op: OpNumber, holders: &[&DirectoryMetadata]) -> bool {
         let replicas = identities.clone().map(|identity| identity.replica);
         identity.membership.compute_weight(replicas) >= identity.membership.get_replication_quorum()
     });
-    // The plain log and releases up to 0.2.0 record no confirmation.
-    let is_recorded = holders.iter().any(|metadata| {
-        metadata.verdict.find_confirmed_op().is_none_or(|confirmed_op| confirmed_op >= op)
+    let is_recorded = holders.iter().any(|metadata| match metadata.verdict.find_confirmed_op() {
+        Some(confirmed_op) => confirmed_op >= op,
+        // An operator has chosen the state of a dispute.
+        None if metadata.verdict.find_verdict().is_some() => true,
+        // Release 0.2.0 records an executable, but no confirmation. Fixed logic and earlier releases record neither,
+        // and a restored directory that has not replayed its log has the checkpoint of its backup.
+        None => metadata.executable.id == 0 || metadata.executable.restored_op > OpNumber(0),
     });
     is_recorded || is_quorum
 }
@@ -62,12 +66,16 @@ impl Source<'_> {
             if metadata.verdict.kept_op != kept_op {
                 return Err(self.report_unavailable("`keep-state` has run during the copy"));
             }
-            // Running standbys may still outvote a sole voter.
-            let is_recorded = metadata.verdict.find_confirmed_op().is_none_or(|last| last >= op);
-            if is_recorded || is_offline && is_confirmed(op, &[&metadata]) {
+            let is_accepted = if is_offline {
+                self.options.has_verified_logic || is_confirmed(op, &[&metadata])
+            } else {
+                // Running standbys may still outvote a sole voter. A replica of release 0.2.0 never records the result.
+                metadata.verdict.find_confirmed_op().is_none_or(|last| last >= op)
+            };
+            if is_accepted {
                 return Ok(());
             }
-            if self.options.allows_unconfirmed_checkpoint.unwrap_or(is_offline) {
+            if self.options.allows_unconfirmed_checkpoint {
                 tracing::warn!(
                     "the replica's peers have not confirmed its checkpoint, so the backup has the state of this \
                      replica even if it has diverged"

@@ -23,6 +23,7 @@ use vsrlog_storage::{DirectoryMetadata, Disk, FileDisk, LogIterator, StorageErro
 use zerocopy::IntoBytes;
 
 use super::catalog::{Catalog, LogRange};
+use super::executables::get_majority_record;
 use super::parallel::run_in_parallel;
 use super::reply_marks::find_covered_op;
 use super::required_log::{RequiredOpReader, check_unconfirmed_ops};
@@ -63,8 +64,9 @@ pub struct BackupOptions {
     pub skipped_ops: Vec<RangeInclusive<OpNumber>>,
     /// Whether to accept a checkpoint that the replica's peers have not confirmed, although a majority may have another
     /// state. Otherwise the call waits for that confirmation, and fails with [`BackupError::UnconfirmedCheckpoint`].
-    /// The default accepts it only without `commit`.
-    pub allows_unconfirmed_checkpoint: Option<bool>,
+    /// Without `commit`, a [state machine](Self::with_state_machine) with verified logic needs no confirmation.
+    pub allows_unconfirmed_checkpoint: bool,
+    pub(super) has_verified_logic: bool,
     pub(super) required_op_reader: Option<RequiredOpReader>,
 }
 
@@ -76,7 +78,8 @@ impl Default for BackupOptions {
             repairs: false,
             trimmed_ops: Vec::new(),
             skipped_ops: Vec::new(),
-            allows_unconfirmed_checkpoint: None,
+            allows_unconfirmed_checkpoint: false,
+            has_verified_logic: false,
             required_op_reader: None,
         }
     }
@@ -422,7 +425,7 @@ impl Backup<'_> {
             self.source.wait_for_confirmation(checkpoint.head.op, kept_op)?;
         }
         // The replica may have been outvoted since its checkpoint was copied.
-        let executable = self.source.read_metadata()?.executable;
+        let executable = get_majority_record(&self.source.read_metadata()?, None);
         catalog.executables.add_record(executable, head.op);
         self.repository.catalog = catalog;
         self.repository.save_catalog()?;

@@ -4,10 +4,41 @@
 //! operator's consent. `journal/replay-check.md` has the alternatives.
 
 use serde::{Deserialize, Serialize};
+use vsrlog_core::quorum::Membership;
 use vsrlog_core::storage::ExecutableRecord;
 use vsrlog_core::types::{OpNumber, StateMachineName};
+use vsrlog_storage::DirectoryMetadata;
 
 use crate::{PlainLog, StateMachine};
+
+/// Returns the executable that the `directories` of most voters of `membership` record.
+pub(super) fn find_majority_id<'a>(
+    membership: &Membership,
+    directories: impl Iterator<Item = &'a DirectoryMetadata>,
+) -> Option<u64> {
+    let voters = membership.get_voters();
+    let ids: Vec<_> = directories
+        .filter(|metadata| metadata.identity.as_ref().is_some_and(|i| voters.contains(i.replica)))
+        .map(|metadata| metadata.executable.id)
+        .collect();
+    let count_id = |id| ids.iter().filter(|&&other| other == id).count();
+    ids.iter().copied().find(|&id| id != 0 && 2 * count_id(id) > voters.count_replicas())
+}
+
+/// Returns the record of `metadata`. Its id is unknown if it is that of a minority, whose state the others would have
+/// outvoted at the next checkpoint. `majority_id` is a result of [`find_majority_id`].
+pub(super) fn get_majority_record(
+    metadata: &DirectoryMetadata,
+    majority_id: Option<u64>,
+) -> ExecutableRecord {
+    let record = metadata.executable;
+    let is_minority =
+        majority_id.map_or(metadata.verdict.has_minority_executable(), |id| id != record.id);
+    if is_minority && record.id != 0 {
+        return ExecutableRecord { id: ExecutableRecord::UNKNOWN_ID, ..record };
+    }
+    record
+}
 
 /// The executable `id` has executed the ops after `start_op` and up to `last_op`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,10 +107,11 @@ impl Executables {
         }
     }
 
-    /// Returns the executable that has executed all ops after `checkpoint_op` and up to `last_op`. Of several, it is
-    /// the one that started last, and of those the one that was recorded first.
+    /// Returns the executable that has executed all ops after `checkpoint_op` and up to `last_op`. Of several known
+    /// ones, it is the one that started last, and of those the one that was recorded first.
     fn find_id(&self, checkpoint_op: OpNumber, last_op: OpNumber) -> u64 {
         (self.0.iter().rev())
+            .filter(|range| range.id != ExecutableRecord::UNKNOWN_ID)
             .filter(|range| range.start_op <= checkpoint_op && last_op <= range.last_op)
             .max_by_key(|range| range.start_op)
             .map_or(ExecutableRecord::UNKNOWN_ID, |range| range.id)

@@ -22,9 +22,11 @@ pub(super) fn assume_required_op(checkpoint: &Checkpoint) -> Result<OpNumber, Ch
 }
 
 impl BackupOptions {
-    /// Makes the backup include the log that `S` [requires](StateMachine::read_last_required_op).
+    /// Makes the backup include the log that `S` [requires](StateMachine::read_last_required_op), and tells it whether
+    /// `S` has [verified logic](StateMachine::has_verified_logic).
     pub fn with_state_machine<S: StateMachine>(self) -> Self {
-        Self { required_op_reader: Some(S::read_last_required_op), ..self }
+        let has_verified_logic = S::has_verified_logic();
+        Self { required_op_reader: Some(S::read_last_required_op), has_verified_logic, ..self }
     }
 }
 

@@ -23,7 +23,7 @@ use vsrlog_storage::{DirectoryMetadata, StorageError};
 
 use super::confirmation::select_confirmed_checkpoints;
 use super::earlier_log::{EarlierLog, find_first_omitted_op};
-use super::executables::Executables;
+use super::executables::{Executables, find_majority_id, get_majority_record};
 use super::initial_state::InitialStates;
 use super::layout::{Layout, find_location};
 use super::merged_log::{MergedLog, SourceLog};
@@ -186,22 +186,24 @@ impl Survivors {
             allows_history_loss: false,
             omits_recomputable_segments: false,
             allows_unmarked_directories: false,
-            allows_unconfirmed_checkpoint: true,
+            allows_unconfirmed_checkpoint: false,
             skipped_ops: Vec::new(),
         })
     }
 
     /// Lets a new cluster omit the log before its checkpoint if the disk is too small for it, unless `S`
-    /// [requires](StateMachine::read_last_required_op) it.
-    pub fn with_state_machine<S: StateMachine>(self) -> Self {
+    /// [requires](StateMachine::read_last_required_op) it. If `S` has [verified logic](StateMachine::has_verified_logic),
+    /// its checkpoints need no confirmation.
+    pub fn with_state_machine<S: StateMachine>(mut self) -> Self {
+        self.allows_unconfirmed_checkpoint |= S::has_verified_logic();
         Self { required_op_reader: Some(S::read_last_required_op), ..self }
     }
 
-    /// Keeps a new cluster from starting at a checkpoint that too few replicas have confirmed, because a majority may
-    /// have had another state. It then replays the log from an earlier one, or the call fails with
+    /// Lets a new cluster start at a checkpoint that too few replicas have confirmed, although a majority may have had
+    /// another state. Otherwise it replays the log from an earlier one, or its creation fails with
     /// [`BackupError::NoConfirmedCheckpoint`].
-    pub fn with_confirmation_required(self) -> Self {
-        Self { allows_unconfirmed_checkpoint: false, ..self }
+    pub fn with_unconfirmed_checkpoint_allowed(self) -> Self {
+        Self { allows_unconfirmed_checkpoint: true, ..self }
     }
 
     /// Lets a new cluster omit the segments of the history that have no intact copy, and required ops that it
@@ -372,10 +374,11 @@ impl Survivors {
         let reply_marks =
             Vec::from_iter(self.iter_kept_directories().map(|metadata| metadata.reply_mark));
         let mut executables = Executables::default();
+        let majority_id = find_majority_id(&self.membership, self.iter_kept_directories());
         for reader in self.iter_kept_readers() {
             // Another executable may have run after this replica stopped.
             let head = reader.entries.get_stored_state().head;
-            executables.add_record(reader.metadata.executable, head.op);
+            executables.add_record(get_majority_record(&reader.metadata, majority_id), head.op);
         }
         let retirement = self.create_retirement();
         let mut sources = list_sources(&self.source_directories, &mut self.readers);

@@ -9,14 +9,16 @@ use vsrlog::backup::{BackupError, BackupOptions, Repository, Survivors, create_b
 use vsrlog::status::Divergence;
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, Client, FatalError, ReplicaError,
-    ReplicaId, Snapshot, StateComparison, StateMachine,
+    ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, Client, FatalError, Replica,
+    ReplicaError, ReplicaId, Snapshot, StateComparison, StateMachine,
 };
 
 use crate::fixture::{
     RequestCounter, assert_count, create_without_idle_checkpoints, get_count,
     wait_for_distinct_checkpoints, wait_for_error, wait_until,
 };
+use crate::positions::{connect_client, create_locations};
+use crate::survivors::create_lenient_options;
 
 /// Counts each distinct request, and answers with the number of all requests. Its snapshot has the
 /// iteration order of the map.
@@ -195,13 +197,16 @@ async fn replies_without_a_majority_stop_all_answers_until_one_state_is_kept() {
         .start_stopped_replicas_with(|id| HashedCounts { local_value: id.0, ..Default::default() })
         .unwrap();
     let client = cluster.connect_client().await.unwrap();
-    let op = client.submit("diverge").await.unwrap().op;
+    // A slow replica can learn of the dispute before it has sent this reply, which then follows `keep_state`.
+    let submitter = cluster.connect_client().await.unwrap();
+    let submission = tokio::spawn(async move { submitter.submit("diverge").await });
+    let mut divergences = Vec::new();
     for (_, replica) in cluster.iter_replicas() {
         wait_until("the divergence is reported", || {
-            matches!(replica.get_status().divergence, Some(Divergence::Replies { first_op, last_op })
-                if (first_op..=last_op).contains(&op))
+            matches!(replica.get_status().divergence, Some(Divergence::Replies { .. }))
         })
         .await;
+        divergences.push(replica.get_status().divergence);
     }
     let short_timeout_client =
         cluster.connect_client().await.unwrap().with_timeout(Duration::from_secs(2));
@@ -214,6 +219,14 @@ async fn replies_without_a_majority_stop_all_answers_until_one_state_is_kept() {
     let operator = cluster.connect_operator().await.unwrap();
     let kept_op = operator.keep_state(ReplicaId(1)).await.unwrap();
 
+    let op = submission.await.unwrap().unwrap().op;
+    for divergence in divergences {
+        assert!(
+            matches!(divergence, Some(Divergence::Replies { first_op, last_op })
+                if (first_op..=last_op).contains(&op)),
+            "{divergence:?} omits op {op}"
+        );
+    }
     assert_count(&cluster, &client, 1).await;
     client.submit("").await.unwrap();
     for (_, replica) in cluster.iter_replicas() {
@@ -251,7 +264,7 @@ async fn outvoted_directory_neither_starts_nor_enters_a_backup_or_a_new_cluster(
     ] {
         assert!(matches!(result, Err(BackupError::Diverged { .. })), "{result:?}");
     }
-    create_backup(&config, &directories[0], &location, &BackupOptions::default()).unwrap();
+    create_backup(&config, &directories[0], &location, &create_lenient_options()).unwrap();
     let error = cluster.start_stopped_replicas_with(|_| HashedCounts::default()).unwrap_err();
     assert!(error.to_string().contains("disagrees with a majority"), "{error}");
 }
@@ -291,6 +304,52 @@ async fn backup_waits_until_the_peers_have_compared_its_checkpoint() {
             Err(BackupError::Diverged { .. }) => assert!(is_diverged),
             result => assert!(result.is_ok() && !is_diverged, "{result:?}"),
         }
+    }
+}
+
+#[tokio::test]
+async fn library_refuses_an_unconfirmed_checkpoint_by_default() {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    let snapshot_lock = Arc::new(RwLock::new(()));
+    let create_machine = |id: ReplicaId| HashedCounts {
+        counts: HashMap::from([(vec![], u64::from(id.0 == 0))]),
+        snapshot_lock: if id.0 == 0 { Arc::default() } else { Arc::clone(&snapshot_lock) },
+        ..Default::default()
+    };
+    cluster.start_stopped_replicas_with(create_machine).unwrap();
+    let operator = cluster.connect_operator().await.unwrap();
+    wait_until("every replica is ready", || {
+        cluster.iter_replicas().all(|(_, replica)| replica.get_status().is_ready())
+    })
+    .await;
+    let get_checkpoint = || cluster.get_replica(ReplicaId(0)).get_status().checkpoint;
+    let previous = get_checkpoint();
+    let peer_guard = snapshot_lock.write().await;
+    operator.request_checkpoint().await.unwrap();
+    wait_until("replica 0 has saved a checkpoint", || get_checkpoint() != previous).await;
+    cluster.stop_replica(ReplicaId(0)).unwrap();
+    drop(peer_guard);
+
+    let (config, source) = (cluster.get_config(), cluster.get_data_directory(ReplicaId(0)));
+    let (location, mut options) =
+        (cluster.get_directory().join("backup"), BackupOptions::default());
+    let result = create_backup(config, source, &location, &options);
+    assert!(matches!(result, Err(BackupError::UnconfirmedCheckpoint { .. })), "{result:?}");
+    options.allows_unconfirmed_checkpoint = true;
+    create_backup(config, source, &location, &options).unwrap();
+
+    // Only the checkpoint has the wrong count, which no request has caused.
+    for (is_allowed, name) in [(false, "replayed"), (true, "unconfirmed")] {
+        let mut survivors = Survivors::read_directories(config, &[source.to_owned()]).unwrap();
+        if is_allowed {
+            survivors = survivors.with_unconfirmed_checkpoint_allowed();
+        }
+        let directory = cluster.get_directory().join(name);
+        let created = survivors.create_cluster(directory, &create_locations(1)).unwrap();
+        let _replica =
+            Replica::start(&created, ReplicaId(0), Default::default(), HashedCounts::default());
+        let count = get_count(&connect_client(&created).await.read("").await.unwrap());
+        assert_eq!(count, u64::from(is_allowed));
     }
 }
 

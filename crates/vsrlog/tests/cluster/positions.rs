@@ -150,7 +150,9 @@ async fn unconfirmed_entries_of_a_lone_survivor_get_new_ops() {
 
     let (directory, paths) =
         (create_directory(), [cluster.get_data_directory(source_directory).into()]);
-    let source_directories = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
+    let source_directories = Survivors::read_directories(cluster.get_config(), &paths)
+        .unwrap()
+        .with_unconfirmed_checkpoint_allowed();
     let config = source_directories.create_cluster(directory.path(), &create_locations(1)).unwrap();
     // The recorded executable may be of release 0.2.0, which refuses an unknown field.
     let chunks = std::fs::read(config.replicas[0].data_directory.join("chunks")).unwrap();

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use vsrlog::backup::{
-    BackupError, BackupOptions, Repository, Survivors, create_backup, prune_backups_for,
-    restore_backup,
+    BackupError, Repository, Survivors, create_backup, prune_backups_for, restore_backup,
 };
 use vsrlog::testing::TestCluster;
 use vsrlog::{
@@ -21,7 +20,9 @@ use crate::fixture::{
     RequestCounter, create_without_idle_checkpoints, start_without_idle_checkpoints, wait_until,
 };
 use crate::positions::append_unconfirmed_session;
-use crate::survivors::{FixedCounter, damage_entry, submit_requests, take_checkpoint};
+use crate::survivors::{
+    FixedCounter, create_lenient_options, damage_entry, submit_requests, take_checkpoint,
+};
 
 /// Its checkpoints require the ops up to `LAST_OP`.
 struct LogImporter<const LAST_OP: u64 = { u64::MAX }> {
@@ -132,6 +133,7 @@ fn force_new_cluster(
     let paths =
         Vec::from_iter(ids.iter().map(|&id| cluster.get_data_directory(ReplicaId(id)).into()));
     let mut source_directories = Survivors::read_directories(cluster.get_config(), &paths)?
+        .with_unconfirmed_checkpoint_allowed()
         .with_state_machine::<LogImporter>();
     if allows_history_loss {
         source_directories =
@@ -292,7 +294,7 @@ async fn status_reports_the_damage_that_a_read_finds_in_a_preserved_log() {
 async fn offline_backup_of_a_lagging_replica_adds_its_required_log_or_fails() {
     let (cluster, first_op, _) = create_lagging_cluster(Some(ReplicaId(1))).await;
     let (config, backup) = (cluster.get_config(), cluster.get_directory().join("backup"));
-    let options = BackupOptions::default().with_state_machine::<LogImporter>();
+    let options = create_lenient_options().with_state_machine::<LogImporter>();
     let find_required_replica =
         |id| match create_backup(config, cluster.get_data_directory(id), &backup, &options) {
             Err(BackupError::RequiredLogMissing { replica, .. }) => Some(replica),
@@ -334,7 +336,7 @@ async fn offline_backups_keep_the_unrecorded_commits_of_a_lagging_replica_in_eit
     let read_log = |id| vsrlog::read_log(cluster.get_data_directory(ReplicaId(id))).unwrap();
     let last_op = missed_op - 1;
     extend_lagging_log(&cluster, ReplicaId(1), last_op, OpNumber(0));
-    let mut options = BackupOptions::default().with_state_machine::<LogImporter>();
+    let mut options = create_lenient_options().with_state_machine::<LogImporter>();
     // A view change since `last_op` leaves no proof that it is committed.
     let has_one_view = read_log(2).get_head().view == read_log(0).get_head().view;
     options.skipped_ops.extend((!has_one_view).then_some(ALL_OPS));
@@ -385,7 +387,7 @@ async fn backups_drop_an_unconfirmed_suffix_of_an_earlier_view_before_a_gap() {
         take_checkpoint(&cluster, client.submit("later").await.unwrap().op).await;
     }
     cluster.stop_all_replicas().unwrap();
-    let options = BackupOptions::default().with_state_machine::<LogImporter>();
+    let options = create_lenient_options().with_state_machine::<LogImporter>();
     for (name, sources) in [
         ("first", [&divergent_directory, &directory]),
         ("last", [&directory, &divergent_directory]),
@@ -438,7 +440,9 @@ async fn new_cluster_omits_unconfirmed_ops_only_if_they_are_named() {
     cluster.stop_all_replicas().unwrap();
     let create_cluster = |skipped_ops| {
         let paths = [0, 1, 2].map(|id| cluster.get_data_directory(ReplicaId(id)).into());
-        let source_directories = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
+        let source_directories = Survivors::read_directories(cluster.get_config(), &paths)
+            .unwrap()
+            .with_unconfirmed_checkpoint_allowed();
         let (directory, locations) =
             (cluster.get_directory().join("forced"), source_directories.list_locations());
         let source_directories =
@@ -603,7 +607,7 @@ async fn new_cluster_gets_each_required_op_that_is_intact_in_any_directory() {
 async fn restore_omits_only_the_damaged_log_ranges_of_a_required_log() {
     let mut cluster = start_without_idle_checkpoints(1, RequestCounter::default);
     let backup = cluster.get_directory().join("backup");
-    let options = BackupOptions::default().with_state_machine::<LogImporter>();
+    let options = create_lenient_options().with_state_machine::<LogImporter>();
     let mut head_ops = Vec::new();
     for index in 0..5 {
         // A checkpoint has the last reply of each session, which repeats its request.
@@ -674,7 +678,9 @@ async fn new_cluster_on_a_small_disk_omits_the_optional_log_before_a_required_on
     let disk = vsrlog_harness::SmallFileSystem::mount(32).unwrap();
 
     for allows_history_loss in [false, true] {
-        let source_directories = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
+        let source_directories = Survivors::read_directories(cluster.get_config(), &paths)
+            .unwrap()
+            .with_unconfirmed_checkpoint_allowed();
         let mut source_directories = source_directories.with_state_machine::<LogImporter<2>>();
         if allows_history_loss {
             source_directories = source_directories.with_history_loss_allowed();
@@ -764,7 +770,7 @@ async fn offline_backup_fails_if_a_member_may_have_earlier_required_ops() {
             submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await;
             cluster.stop_all_replicas().unwrap();
         }
-        let options = BackupOptions::default().with_state_machine::<LogImporter>();
+        let options = create_lenient_options().with_state_machine::<LogImporter>();
         let is_complete = |config: &Config, id, name| {
             let directory = cluster.get_data_directory(ReplicaId(id));
             match create_backup(config, directory, cluster.get_directory().join(name), &options) {
@@ -812,7 +818,7 @@ async fn lagging_replica_commits_and_serves_the_only_required_log_after_its_stat
     }
 
     let (directory, backup) = (cluster.get_data_directory(LAGGING), tempfile::tempdir().unwrap());
-    let options = BackupOptions::default().with_state_machine::<LogImporter>();
+    let options = create_lenient_options().with_state_machine::<LogImporter>();
     let result = create_backup(config, directory, backup.path(), &options);
     assert!(matches!(result, Err(BackupError::RequiredLogMissing { .. })), "{result:?}");
 

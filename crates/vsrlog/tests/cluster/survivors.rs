@@ -79,9 +79,18 @@ pub(crate) fn damage_entry(directory: &Path, op: OpNumber) {
     flip_bit(&directory.join(location.file_name), location.byte_range.end as u64 - 1);
 }
 
+/// Returns options for a source that may have stopped before it stored the confirmation of its checkpoint.
+pub(crate) fn create_lenient_options() -> BackupOptions {
+    let mut options = BackupOptions::default();
+    options.allows_unconfirmed_checkpoint = true;
+    options
+}
+
 fn read_source_directories(cluster: &Cluster, ids: [u8; 2]) -> Survivors {
     let paths = ids.map(|id| cluster.get_data_directory(ReplicaId(id)).to_owned());
-    Survivors::read_directories(cluster.get_config(), &paths).unwrap()
+    Survivors::read_directories(cluster.get_config(), &paths)
+        .unwrap()
+        .with_unconfirmed_checkpoint_allowed()
 }
 
 /// Lets a replica start again on a `directory` from which a cluster was forced.
@@ -117,7 +126,7 @@ pub(crate) async fn take_checkpoint<S>(cluster: &TestCluster<S>, op: OpNumber) {
 async fn new_clusters_retain_the_log_before_the_checkpoint() {
     let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
     let (client, directory) = (cluster.connect_client().await.unwrap(), create_directory());
-    let (backup, options) = (directory.path().join("backup"), BackupOptions::default());
+    let (backup, options) = (directory.path().join("backup"), create_lenient_options());
     let source = cluster.get_data_directory(ReplicaId(0)).to_owned();
     create_backup(cluster.get_config(), &source, &backup, &options).unwrap();
     let mut expected = submit_requests(&cluster, &client).await;
@@ -323,7 +332,7 @@ async fn backup_prune_and_restore_keep_the_ops_that_the_state_machine_requires()
     cluster.stop_all_replicas().unwrap();
     cluster.get_config_mut().storage.log_retention_mib = 0;
     let (mut config, directory) = (cluster.get_config().clone(), create_directory());
-    let options = BackupOptions::default().with_state_machine::<LogUser>();
+    let options = create_lenient_options().with_state_machine::<LogUser>();
     // The second generation has an op gap.
     for generation in 0..2 {
         let join_path = |name| directory.path().join(format!("{name}-{generation}"));

@@ -10,6 +10,7 @@ use vsrlog_core::storage::{WriteCommand, WriteOperation};
 use vsrlog_storage::{FileDisk, Storage, StorageOptions};
 
 use crate::fixture::*;
+use crate::survivors::create_lenient_options;
 
 /// Returns a stopped cluster whose first membership has `tolerance`, as `a31b98e` could store it.
 fn create_with_stored_tolerance(voter_count: u8, tolerance: u8) -> TestCluster<RequestCounter> {
@@ -104,7 +105,7 @@ async fn backup_with_a_tolerance_of_two_restores_a_cluster_with_one() {
     cluster.get_config_mut().protocol.rollback_tolerance = 2;
     let directory = create_directory();
     let (source, backup) = (cluster.get_data_directory(ReplicaId(0)), directory.path().join("b"));
-    create_backup(cluster.get_config(), source, &backup, &Default::default()).unwrap();
+    create_backup(cluster.get_config(), source, &backup, &create_lenient_options()).unwrap();
     let repository = Repository::open(backup).unwrap();
 
     for voter_count in [3, 5] {

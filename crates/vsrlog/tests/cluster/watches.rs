@@ -169,8 +169,9 @@ async fn watch_resumes_at_the_op_that_lost_history_names() {
     client.submit(&vec!["kept".to_owned()]).await.unwrap();
     cluster.stop_all_replicas().unwrap();
     let paths = [0, 1].map(|id| cluster.get_data_directory(vsrlog::ReplicaId(id)).to_owned());
-    let survivors =
-        vsrlog::backup::Survivors::read_directories(cluster.get_config(), &paths).unwrap();
+    let survivors = vsrlog::backup::Survivors::read_directories(cluster.get_config(), &paths)
+        .unwrap()
+        .with_unconfirmed_checkpoint_allowed();
     let lost_op = survivors.get_selected().1.op + 5;
     let locations = crate::positions::create_locations(1);
     let config = survivors.create_cluster(cluster.get_directory().join("new"), &locations).unwrap();
