@@ -7,23 +7,30 @@ loses its disk. All start with the rebuild. CONTROL=1 uses no rebuild. Needs cav
 import os
 import shutil
 import signal
-import time
 
-from fixture import IS_CONTROL, ProductFault, create_service, run_test
+from fixture import IS_CONTROL, ProductFault, create_service, join_path, run_test, wait_until
 
 
-def check_start():
+def check_start(is_confirmed):
     cluster = create_service("balance").create_files(3)
     start_replica = cluster.start_replica if IS_CONTROL else cluster.start_other_build
-    cluster.start_replicas(range(3)).wait_until_ready()
+    cluster.start_replicas([0, 2]).start_with_faulty_disk(1)
+    cluster.wait_until_ready()
     cluster.stop_replicas([0], signal.SIGTERM)
     start_replica(0)
     cluster.wait_until_ready().stop_replicas([0])
-    for _ in range(2):
-        cluster.run_command("submit", 100)
+    cluster.run_command("submit", 100)
+    cluster.take_checkpoint()
+    cluster.set_disk_fault([1], "" if is_confirmed else "slow_chunks")
+    cluster.run_command("submit", 100)
+    if is_confirmed:
         cluster.take_checkpoint()
-    # No status shows when the confirmation of that checkpoint is stored.
-    time.sleep(2)
+        # A backup waits until the confirmation of that checkpoint is stored.
+        cluster.run_command("backup", "create", join_path("backup"), "--replica", 2)
+    else:
+        commit = cluster.get_status()["commit"]
+        cluster.run_command("checkpoint", check=False)
+        wait_until(lambda: cluster.get_checkpoint_op(2) >= commit, 30, "no checkpoint")
     cluster.stop_replicas([1, 2])
     shutil.rmtree(cluster.get_data_directory(1))
     os.mkdir(cluster.get_data_directory(1))
@@ -36,4 +43,5 @@ def check_start():
     return f"replica 2 answers {balance}"
 
 
-run_test(check_start, "the balance 200")
+if __name__ == "__main__":
+    run_test(lambda: check_start(is_confirmed=True), "the balance 200")

@@ -11,7 +11,7 @@ import time
 
 from fixture import IS_CONTROL, Cluster, ProductFault, SetupError, check_cases, run_test, wait_until
 
-TIMEOUT_S = int(os.environ.get("TIMEOUT_S", 8))
+TIMEOUT_S = int(os.environ.get("TIMEOUT_S", 3))
 
 
 def check_hold(case):

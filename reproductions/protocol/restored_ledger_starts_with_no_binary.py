@@ -1,10 +1,9 @@
 """A ledger of 0.2.0 crashes. The new binary runs `force-new-cluster` or `restore`, and asks for the old executable.
 
-That executable must then run the cluster, as docs/operations.md says. CONTROL=1 creates the cluster with 0.2.0.
+That executable must run the cluster, and then the new one. CONTROL=1 creates the cluster with 0.2.0.
 """
 
 import os
-import time
 
 from support import IS_CONTROL, Cluster, ProductFault, join_path, run_test
 
@@ -39,10 +38,9 @@ def check_restore():
         restored = Cluster(name, "fernhollow")
         cluster.run_command(*arguments, restored.directory)
         results = []
-        for restored.program in [OLD_PROGRAM] if IS_CONTROL else [new_program, OLD_PROGRAM]:
+        for restored.program in [OLD_PROGRAM] if IS_CONTROL else [OLD_PROGRAM, new_program]:
             restored.start_replicas(range(3))
-            time.sleep(3)
-            result = restored.run_command("balance", 2, "--timeout-ms=4000", check=False)
+            result = restored.run_command("balance", 2, "--timeout-ms=30000", check=False)
             results.append(result.returncode == 0)
             print(
                 name,
@@ -52,8 +50,8 @@ def check_restore():
                 sep="\n  ",
             )
             restored.stop_replicas(range(3))
-        if not any(results):
-            faults.append(f"neither executable runs the {name} cluster")
+        if not all(results):
+            faults.append(f"0.2.0 and then the new executable run the {name} cluster: {results}")
     if faults:
         raise ProductFault("; ".join(faults))
 
