@@ -72,7 +72,7 @@ A silent or erased peer is no evidence, and a timeout ends only the wait for a c
 | Part of the state | Evidence |
 |---|---|
 | The stored checkpoint | A quorum has a checkpoint there or later, and the digests are compared. Or a replica has stored that a quorum had it, and the heard directories do not refute that. |
-| The requests after it | A peer has an equal later checkpoint. Or the executable is unchanged, and so are those of most voters, or of all that have a record while none [has heard of another](bugs/erased-disks-hide-previous-executable.md). Or the replica has stored that most voters ran its executable while its log received those requests. Or a peer that answers had such evidence. Or too few logs held them for a commit. |
+| The requests after it | A peer has an equal later checkpoint. Or the executable is unchanged, and so are those of most voters, or of all that have a record while it [has not heard of another](bugs/erased-disks-hide-previous-executable.md). Or the replica has stored that most voters ran its executable while its log received those requests. Or a peer that answers had such evidence. Or too few logs held them for a commit. |
 
 The confirmed op, the op of the majority and the executable use fields of the verdict's record that are zero without a verdict, so neither the format nor the wire version changes.
 

@@ -3,7 +3,9 @@
 - **Found by:** the fix of [break-final-1](break-final-1-restart-forgets-changed-voter.md), which left this case open.
 - **Symptom:** After a crash, a changed executable replayed confirmed requests without consent, if every disk that recorded the previous one was erased before any replica was ready.
 - **Cause:** If all voters were unchanged or erased, nothing showed that another executable had run.
-- **Fix:** An erased replica gets its log only from peers that it hears. So a replica stores that it has heard a voter which is changed, runs another executable, or has stored the same.
-  Its heartbeats report that, and it then needs an unchanged majority, a finished peer or the consent. A finished replica keeps the mark only while its executable is that of a minority.
-- **Tests:** `replay_evidence::changed_executable_needs_consent_after_every_record_of_the_previous_one_is_erased`, and `replay_evidence::unchanged_executable_needs_no_consent_after_every_disk_is_erased` for the correct cluster.
+- **Fix:** An erased replica gets its log only from peers that it hears. So a replica stores that it has heard a voter whose directory records another executable than its own. The mark names the running executable, and peers that run the same one inherit it.
+  It then needs an unchanged majority, a finished peer or the consent. A finished replica keeps the mark only while its executable is that of a minority.
+- **Tests:** `replay_evidence::changed_executable_needs_consent_after_every_record_of_the_previous_one_is_erased`, and `replay_evidence::previous_executable_needs_no_consent_after_every_disk_is_erased` for the correct cluster.
 - **Cost:** Up to two more writes of the superblock per replica in an upgrade. If half of the voters are erased after a crash in an upgrade, the rest may need the consent.
+  An executable that first starts after all those disks are erased is still accepted, and a `#[should_panic]` test shows that. Closing it needs the whole recorded id in heartbeats, which a changed voter does not send.
+- **Failed attempt:** A mark that named no executable. In seeds 1148 and 3413, a refused start marked the voters, which then never accepted their original executable.

@@ -83,7 +83,7 @@ pub struct VerdictRecord {
     /// [`Dispute::participants`], the `reply_checksum` of [`Verdict::Outvoted`], or see [`Self::with_executable`].
     participants_or_checksum: u32,
     kind: u16,
-    /// Without a verdict, [`Self::has_other_executable`].
+    /// Without a verdict, see [`Self::find_contested_executable`].
     is_in_replies: u16,
 }
 
@@ -151,24 +151,29 @@ impl VerdictRecord {
         if self.kind == Self::NO_VERDICT { self.last_op } else { OpNumber(0) }
     }
 
-    /// Sets the result of [`has_other_executable`](Self::has_other_executable), unless there is a verdict.
-    pub(crate) fn with_other_executable(self, has_other_executable: bool) -> Self {
-        let is_in_replies = has_other_executable.into();
-        if self.kind == Self::NO_VERDICT { Self { is_in_replies, ..self } } else { self }
+    /// Sets the result of [`find_contested_executable`](Self::find_contested_executable), unless there is a verdict.
+    pub(crate) fn with_contested_executable(self, low_bits: Option<u32>) -> Self {
+        match low_bits {
+            Some(participants_or_checksum) if self.kind == Self::NO_VERDICT => {
+                Self { participants_or_checksum, is_in_replies: 1, ..self }
+            }
+            _ => self,
+        }
     }
 
-    /// Returns whether the replica knows of a voter with another executable, which may have given the clients their
-    /// results.
-    pub(crate) fn has_other_executable(&self) -> bool {
-        self.kind == Self::NO_VERDICT && self.is_in_replies != 0
+    /// Returns the low bits of an executable under which the replica has learned that a voter records another one. That
+    /// one may have given the clients their results. A heartbeat reports only the running executable.
+    pub(crate) fn find_contested_executable(&self) -> Option<u32> {
+        (self.kind == Self::NO_VERDICT && self.is_in_replies != 0)
+            .then_some(self.participants_or_checksum)
     }
 
     /// Returns whether the replica's stored record shows that its executable is not that of most voters.
     pub fn has_minority_executable(&self) -> bool {
-        self.has_other_executable() && self.get_majority_op() == OpNumber(0)
+        self.find_contested_executable().is_some() && self.get_majority_op() == OpNumber(0)
     }
 
-    /// Adds the low bits of `executable_id`, unless there is a verdict. Only a heartbeat has them.
+    /// Adds the low bits of `executable_id`, unless there is a verdict. That is for a heartbeat.
     pub(crate) fn with_executable(self, executable_id: u64) -> Self {
         let participants_or_checksum = executable_id as u32;
         if self.kind == Self::NO_VERDICT { Self { participants_or_checksum, ..self } } else { self }

@@ -105,15 +105,50 @@ fn changed_executable_needs_consent_after_every_record_of_the_previous_one_is_er
     }
 }
 
-#[test]
-fn unchanged_executable_needs_no_consent_after_every_disk_is_erased() {
+/// Replaces every disk under a changed executable before any replica is ready, and then starts the executable `id`.
+fn start_after_erasing_all_disks(id: u64) -> (Cluster, ClientId) {
     let (mut cluster, client) = start_with_large_state(3);
     [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
     [A, B, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Apply));
-    restart_replicas(&mut cluster, &[A, B, C], None);
+    restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
     cluster.run_for(SECOND);
-    [A, B, C].into_iter().for_each(|replica| replace_disk(&mut cluster, replica, 1));
+    [A, B, C].into_iter().for_each(|id| replace_disk(&mut cluster, id, UPGRADED_EXECUTABLE_ID));
+    [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
     [A, B, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Apply));
+    cluster.run_for(SECOND);
+    restart_with_executable(&mut cluster, &[A, B, C], id);
+    (cluster, client)
+}
+
+#[test]
+fn previous_executable_needs_no_consent_after_every_disk_is_erased() {
+    let (mut cluster, client) = start_after_erasing_all_disks(1);
+    assert_replicas_respond(&mut cluster, client, &[A, B, C]);
+}
+
+#[test]
+#[should_panic(expected = "the changed executable answers")]
+fn executable_that_first_starts_after_every_disk_is_erased_needs_consent() {
+    let (mut cluster, _) = start_after_erasing_all_disks(UPGRADED_EXECUTABLE_ID + 1);
+    let has_answered = cluster.run_until(30 * SECOND, |cluster| is_ready(cluster, A));
+    assert!(!has_answered, "the changed executable answers");
+}
+
+#[test]
+fn refused_executable_causes_no_consent_for_the_previous_one_beside_erased_disks() {
+    let (mut cluster, client) = start_with_large_state(3);
+    cluster.kill_replica(C);
+    cluster.commit_request(client);
+    [A, B].into_iter().for_each(|replica| cluster.kill_replica(replica));
+    [A, B, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Apply));
+    restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
+    cluster.run_for(SECOND);
+    [A, B].into_iter().for_each(|id| replace_disk(&mut cluster, id, UPGRADED_EXECUTABLE_ID));
+
+    [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+    [A, B, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Apply));
+    cluster.run_for(SECOND);
+    restart_with_executable(&mut cluster, &[A, B, C], 1);
     assert_replicas_respond(&mut cluster, client, &[A, B, C]);
 }
 

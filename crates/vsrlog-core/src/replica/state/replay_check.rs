@@ -235,8 +235,8 @@ impl ReplayCheck {
         self.consent.is_erased()
     }
 
-    pub(super) fn has_other_executable(&self) -> bool {
-        self.consent.has_other_executable()
+    pub(super) fn find_contested_executable(&self) -> Option<u32> {
+        self.consent.find_contested_executable()
     }
 
     /// Records the executable in `heartbeat`, which may be this replica's own. Once the check has finished, returns

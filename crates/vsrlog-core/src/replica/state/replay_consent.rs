@@ -32,8 +32,8 @@ pub(super) struct ReplayConsent {
     equal_members: ReplicaSet,
     /// The members that have last finished a replay with another one.
     other_members: ReplicaSet,
-    /// See [`VerdictRecord::has_other_executable`](crate::verdict::VerdictRecord::has_other_executable).
-    has_other_executable: bool,
+    /// See [`find_contested_executable`](crate::verdict::VerdictRecord::find_contested_executable).
+    contested_executable: Option<u32>,
     /// The last op that this replica can have acknowledged before this boot.
     boot_head_op: OpNumber,
     /// The last replayed request up to `boot_head_op`.
@@ -80,7 +80,7 @@ impl ReplayConsent {
                 || config.accepted_executable_op.max(config.accepted_replay_op)
                     > stored.checkpoint.head.op.0,
             majority_op: stored.get_majority_op(),
-            has_other_executable: stored.durable_state.verdict.has_other_executable(),
+            contested_executable: stored.durable_state.verdict.find_contested_executable(),
             boot_head_op: if has_lost_data { OpNumber(u64::MAX) } else { stored.head.op },
             ..Self::default()
         }
@@ -98,8 +98,8 @@ impl ReplayConsent {
         self.is_accepted
     }
 
-    pub(super) fn has_other_executable(&self) -> bool {
-        self.has_other_executable
+    pub(super) fn find_contested_executable(&self) -> Option<u32> {
+        self.contested_executable
     }
 
     /// With the consent, the peers count a changed executable as unchanged, because it may need their checkpoints to
@@ -136,13 +136,22 @@ impl ReplayConsent {
             }
         }
         let voters = context.consensus.get_membership().get_voters();
+        let low_bits = context.config.executable_id as u32;
         if is_finished {
-            self.has_other_executable = !self.is_majority_executable(context)
+            let is_contested = !self.is_majority_executable(context)
                 && self.other_members.iter().any(|id| voters.contains(id));
-        } else if sender != context.id && voters.contains(sender) {
-            self.has_other_executable |= is_other
-                || heartbeat.replay.executable == ExecutableState::Changed
-                || heartbeat.verdict.has_other_executable();
+            self.contested_executable = is_contested.then_some(low_bits);
+        } else if voters.contains(sender) && !self.has_changed_executable() {
+            // Only the sender's record counts. An executable that has finished no replay has answered nothing.
+            let records_other = match heartbeat.replay.executable {
+                ExecutableState::Unchanged | ExecutableState::Majority => is_other,
+                ExecutableState::Changed => is_equal,
+                ExecutableState::Erased => false,
+            };
+            let is_inherited = heartbeat.verdict.find_contested_executable() == Some(low_bits);
+            if records_other || is_inherited {
+                self.contested_executable = Some(low_bits);
+            }
         }
     }
 
@@ -183,9 +192,9 @@ impl ReplayConsent {
         let erased_count = count_reports(&[ExecutableState::Erased], executable, context);
         let unchanged_states = [ExecutableState::Unchanged, ExecutableState::Majority];
         let unchanged_count = count_reports(&unchanged_states, executable, context);
-        // No voter is changed or silent, and none has heard of another executable.
-        let is_only_executable =
-            unchanged_count + erased_count == voter_count && !self.has_other_executable;
+        let is_contested = self.contested_executable == Some(context.config.executable_id as u32);
+        // If no voter is changed or silent, no record of another executable is left.
+        let is_only_executable = unchanged_count + erased_count == voter_count && !is_contested;
         let has_unchanged_majority = 2 * unchanged_count > voter_count || is_only_executable;
         let may_peer_accept = has_unchanged_majority
             || (inputs.recent_heartbeats.iter())

@@ -59,7 +59,7 @@ impl StateManager {
         if let Some(op) = self.replay_check.update_majority_op(context, sender, heartbeat) {
             self.determinism.majority_op = op;
         }
-        self.determinism.has_other_executable = self.replay_check.has_other_executable();
+        self.determinism.contested_executable = self.replay_check.find_contested_executable();
         if let Some(op) = self.determinism.find_pending_unrecorded_op()
             && is_confirmation_erased(context, op)
         {

@@ -67,8 +67,8 @@ pub(in crate::replica) struct Determinism {
     unrecorded_op: Option<OpNumber>,
     /// See [`VerdictRecord::get_majority_op`].
     majority_op: OpNumber,
-    /// See [`VerdictRecord::has_other_executable`].
-    has_other_executable: bool,
+    /// See [`VerdictRecord::find_contested_executable`].
+    contested_executable: Option<u32>,
     /// The peers that this replica has recently heard.
     heard: ReplicaSet,
     verdict: Option<Verdict>,
@@ -113,7 +113,7 @@ impl Determinism {
             confirmed_op,
             unrecorded_op,
             majority_op: stored.get_majority_op(),
-            has_other_executable: record.has_other_executable(),
+            contested_executable: record.find_contested_executable(),
             latest_kept_op: record.kept_op,
             ..Self::default()
         };
@@ -251,7 +251,7 @@ impl Determinism {
     pub(in crate::replica) fn get_stored_record(&self) -> VerdictRecord {
         (self.get_record().with_confirmed_op(self.find_stored_confirmed_op()))
             .with_majority_op(self.majority_op)
-            .with_other_executable(self.has_other_executable)
+            .with_contested_executable(self.contested_executable)
     }
 
     /// Returns `unrecorded_op` while that checkpoint is the latest one, and is not confirmed.
@@ -271,9 +271,9 @@ impl Determinism {
         if !config.may_need_consent() {
             return record;
         }
-        record
-            .with_executable(config.executable_id)
-            .with_other_executable(self.has_other_executable)
+        let low_bits =
+            self.contested_executable.filter(|&bits| bits == config.executable_id as u32);
+        record.with_executable(config.executable_id).with_contested_executable(low_bits)
     }
 
     /// Returns the op of this replica's last checkpoint that its peers have confirmed.
