@@ -355,3 +355,43 @@ fn status_watch_follows_the_replacement_of_all_configured_replicas() {
     child.kill().unwrap();
     child.wait().unwrap();
 }
+
+/// Replica 1 is removed, and its id is reused for a voter. The directory of the removed standby has no weight.
+#[test]
+fn directory_of_a_removed_replica_does_not_count_for_the_member_with_its_id() {
+    for reuses_address in [false, true] {
+        let mut cluster = TestCluster::create(1);
+        let processes = cluster.start_replicas();
+        drop(add_replica(&mut cluster, "member add --standby --zone 0", 1));
+        let (directory, address) = {
+            let entry = &cluster.config.replicas[1];
+            (entry.data_directory.clone(), entry.address.clone())
+        };
+        let removed_directory = cluster.get_directory().join("removed");
+        std::fs::rename(&directory, &removed_directory).unwrap();
+        std::fs::remove_dir_all(cluster.get_directory().join("log-1")).unwrap();
+        cluster.run_client("member remove 1 --allow-history-loss");
+        cluster.edit_config(|config| config.replicas.truncate(1));
+        let address = match reuses_address {
+            true => address,
+            false => find_free_address().unwrap().to_string(),
+        };
+        let arguments = format!("member add --allow-single-point-of-failure {address}");
+        let addition = begin_addition(&cluster, &arguments, 1);
+        let voter = start_replica(&cluster, 1);
+        wait_for_result(addition).unwrap();
+        cluster.append_record("a");
+        terminate_replica(&processes, 0);
+        drop(voter);
+
+        let first_directory = &cluster.config.replicas[0].data_directory;
+        for (path, expected) in [(&removed_directory, false), (&directory, true)] {
+            let paths = [first_directory.clone(), path.clone()];
+            let survivors =
+                vsrlog::backup::Survivors::read_directories(&cluster.config, &paths).unwrap();
+            let survivors = survivors.get_survivors();
+            assert!(survivors[0].is_complete);
+            assert_eq!(survivors[1].is_complete, expected, "{path:?}, {reuses_address}");
+        }
+    }
+}

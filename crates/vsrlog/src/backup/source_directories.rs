@@ -50,7 +50,7 @@ pub struct Survivor {
     pub replica: ReplicaId,
     /// The last entry up to which it is intact, unless its checkpoint is damaged.
     pub restorable_head: Option<LogHead>,
-    /// Whether the directories together can restore everything that its replica acknowledged.
+    /// Whether the directories together can restore everything that the member with its id acknowledged.
     pub is_complete: bool,
     /// The file with which an earlier [`Survivors::create_cluster`] has retired it. Its name ends with the id of the new
     /// cluster.
@@ -169,9 +169,19 @@ impl Survivors {
                 source_directory.restorable_head.map(|head| gaps.to_original_head(head));
         }
         let latest = memberships
-            .into_iter()
+            .iter()
             .max_by_key(|(membership, is_empty)| (membership.get_epoch(), !is_empty));
-        let (membership, _) = latest.expect("a directory was selected");
+        let membership = latest.expect("a directory was selected").0.clone();
+        let known_memberships =
+            memberships.iter().map(|(other, _)| other).chain(&proposed_memberships);
+        for (source, (own_membership, _)) in source_directories.iter_mut().zip(&memberships) {
+            source.is_complete &= !is_id_reused(
+                source.replica,
+                own_membership,
+                &membership,
+                known_memberships.clone(),
+            );
+        }
         proposed_memberships.retain(|other| other.get_epoch() > membership.get_epoch());
         Ok(Self {
             config: config.with_stored_values(&membership),
@@ -479,6 +489,25 @@ impl Survivors {
         }
         Ok(result?.0)
     }
+}
+
+/// Returns whether the member `id` of `latest` is known to be another replica than that of the earlier membership `own`.
+fn is_id_reused<'a>(
+    id: ReplicaId,
+    own: &Membership,
+    latest: &Membership,
+    mut known_memberships: impl Iterator<Item = &'a Membership>,
+) -> bool {
+    let (Some(own_member), Some(member)) = (own.find_member(id), latest.find_member(id)) else {
+        return false;
+    };
+    // No change of the membership edits the zone or the address of a member.
+    (own_member.zone, &own_member.address) != (member.zone, &member.address)
+        || known_memberships.any(|other| {
+            own.get_epoch() < other.get_epoch()
+                && other.get_epoch() < latest.get_epoch()
+                && !other.contains(id)
+        })
 }
 
 fn list_sources<'a>(
