@@ -19,6 +19,7 @@ committed entry, but a run ends at its first violation. Any change of the schedu
 | With the fix of seed 91567 | 158,100 to 279,299 | 14 |
 | With the fix of seed 218840 | 0 to 11,999 | None |
 | `99c59471` | The 22 open seeds below, and 7044237, which failed at `da86d9a9` | 15, each with its listed symptom. 7044237, 635179, 760199, 11549, 310599, 990265, 29300 and 228814 pass, with other schedules. |
+| `a56fe2f7` | 6,673 from 9,000,000 on | 9001649 |
 
 ## Fixed
 
@@ -45,21 +46,23 @@ committed entry, but a run ends at its first violation. Any change of the schedu
 | 55739; inferred from their final states: 155162, 163868, 202913, 217916, 233600 | [No peer relayed the need for a checkpoint](bugs/seed-55739-checkpoint-request-not-relayed.md) | `restarted_replica_without_a_link_to_the_primary` |
 | 224680 | [A sole voter never received its membership](bugs/seed-224680-sole-voter-lacks-membership.md) | `restarted_sole_voter_learns_its_epoch` |
 | 270622 | [Giving up the log of a required peer voided a vote](bugs/seed-270622-required-peer-excluded.md) | `view_starts_without_the_damaged_entry_of_a_required_peer` |
+| 11549 (inferred), 50449, 303049, 575299, 598949, 71949, 272599 | The check: the queue for a slow backup includes the headers of small entries, and its bound did not | `queue_of_small_requests_for_a_slow_backup_is_within_its_bound` |
+| 310599 | The check: a client's probes share its link of 21 KB/s with a sample of the latency. One such sample of five is now ignored. | `latency_on_the_narrow_link_of_a_client_returns_to_normal` |
+| 990265, 60229 (both inferred from their description) | The check of commits through a demotion stopped every replica with an intact copy of a chunk, and still required answers | `commits_are_required_only_while_a_running_replica_has_an_intact_chunk` |
+| 247299; inferred: 80099, 108749, 142999, 169899 | The check: the links had room for heartbeats of twice their encoded size, so they carried more than the capacity from which the bound on admitted bytes follows. With 500 bytes for each, none of 100 schedules fails, against 43 of 200. | `windows_do_not_admit_a_backlog_at_several_entry_points` |
 
 ## Open
 
-The scripts are expected to fail, except that of 990265.
+The scripts are expected to fail.
 
 | Seeds | Cause | Script |
 |---|---|---|
 | 635179 | The disk lost the write that lowers `unlinked_end`, and no boot looks for a segment file below that bound. The file of a deleted segment stays. The script restores such a file instead of losing the write. | `file_of_a_deleted_segment_below_the_saved_bound_is_freed` |
+| 8020730 of release 0.2.0 | [No replica recomputes a chunk from its whole log](bugs/seed-8020730-transfer-replaces-recomputing-replay.md) | `chunk_without_an_intact_copy_is_recomputed_from_a_whole_log` |
+| 1782, 2178, which pass only with an operator's consent | [A changed executable waits for ever](bugs/seed-1782-changed-executable-blocks-peers.md) | `changed_executable_with_an_older_checkpoint_does_not_block_its_unchanged_peers` |
 | 760199 | Inferred: an entry point keeps sending bodies to a backup that trails, and queues 1.15 s of them. | None. Its parameters pass with 100 other schedules. |
-| 11549 (inferred from its parameters), 50449, 303049, 575299, 598949, 71949, 272599 | The check: the queue for a slow backup includes the headers of small entries, and its bound does not. The excess is about 1%. | `queue_of_small_requests_for_a_slow_backup_is_within_its_bound` |
-| 310599 | The check: a client's survey shares its link of 21 KB/s with a sample of the latency. | `latency_on_the_narrow_link_of_a_client_returns_to_normal` |
-| 990265, 60229 | The check: the driver stops every replica with an intact copy of a chunk, and still requires answers. The others correctly wait. | `quorum_waits_for_a_chunk_whose_only_intact_copy_is_on_a_stopped_replica` |
-| 18999; inferred from their parameters: 29199, 100849, 208399, 228549, 247749, 251199 | A grant counts against the entry point's limit for two target latencies while its request is in transit. With 12 to 16 clients whose requests take about 0.3 s on their own links, and exceed two ranges, the goodput is 38% to 58% of those links' rate. By Little's law, such clients together get at most two ranges in each target latency, which is about 10 MB/s with the defaults. Counting a grant for one target latency would lift that, but would also grant more than a shared narrow link carries, which the entry point cannot tell apart. | `credit_saturates_the_narrow_links_of_many_clients` |
+| 18999; inferred from their parameters: 29199, 100849, 208399, 228549, 247749, 251199, 9001649 | A grant counts against the entry point's limit for two target latencies while its request is in transit. With 12 to 16 clients whose requests take about 0.3 s on their own links, and exceed two ranges, the goodput is 38% to 58% of those links' rate. By Little's law, such clients together get at most two ranges in each target latency, which is about 10 MB/s with the defaults. Counting a grant for one target latency would lift that, but would also grant more than a shared narrow link carries, which the entry point cannot tell apart. | `credit_saturates_the_narrow_links_of_many_clients`. `credit_uses_half_of_the_narrow_links_of_many_clients` limits the loss. |
 | 29300, 228814 | A sole voter beside demoted ones restarts with a clock that is ahead, and starts a view before it hears them. Log time follows that clock, although it is no majority of the configured voters. Guarantee 4 states this limit for a total outage. | `wrong_clocks_of_the_only_restarted_half_do_not_advance_log_time`, with three voters |
-| 247299 | When the congestion of several entry points ends for a moment, each grant doubles its client's window. In a trace, the windows grew to 102 KB each, on links that commit 391 KB/s for 12 clients. With the seed's parameters, 43 of 200 schedules exceed the bound on admitted bytes, by up to 17%. The earlier guess, that entry points which trail the primary cause it, was wrong: they trailed by at most 15 of 122 requests. | `windows_do_not_admit_a_backlog_at_several_entry_points` |
 
 ## Planted bugs
 

@@ -183,3 +183,38 @@ Independent testers (models) judged these checks weaker than before, by reading.
 The test of an adopted deletion checks only the summary. It would pass if `history_upkeep.rs` and `disk_space.rs` used `deleted_end` again.
 
 The script of `break-import-6` now repeats the import a third time, because the fix refuses the second run. The tester who wrote it made that change, and it still fails without the fix.
+
+## Repairs
+
+These repairs outdate the rows above that name the same check.
+
+| Check | Repair |
+|---|---|
+| Seeds | Every seed below 10^12 checks replays and takes idle checkpoints, also with nondeterminism, overload and full disks. 1,000 further fixed seeds run as the plain log. Changed logic and nondeterminism remain in separate seeds, because peers that differ prove nothing about a replay. |
+| The simulator's consent | A revert has no consent in advance, and `UncheckedReplay` is tolerated only if the directory records another executable. A third of the seeds also change to compatible executables. That found [a hang](bugs/seed-1782-changed-executable-blocks-peers.md), which the driver still excuses. |
+| The simulator's `overload.rs` | The links have room for 500 bytes per heartbeat, and the largest had 487. Three of its four expected failures were errors of the check, and a second test limits the fourth. |
+| An eviction ended the check of an abandoned session | It still does, but the fixed seeds must now reach a real expiry. |
+| `hazards/replay.rs` ignored a first read | The exemption is removed. |
+| Cluster tests without idle checkpoints | Those of eight files have the default again. They also passed with intervals of 1, 40 and 300 ms. Six tests of `required_log.rs` and `survivors.rs` construct directories whose log or checkpoint must be at a certain op, and keep the setting. Two of them fail at 1 ms. |
+| `PinnedClient` | It sends a first attempt before its retries. |
+| `restored_executable.rs`, `disk_format.rs` | The first also crashes directly after the accepted start, and the second also reads balances before `import-log`. |
+| `validation.rs` | `refusal_for_lost_data_is_not_used_twice` |
+| `sole_member_refuses_no_request_for_a_longer_transient_read_error` | `sole_member_refuses_no_request_during_a_long_read_error` submits a request to a simulated replica. |
+| The planted bug `silent-member-counts-as-lacking-data` | Each of its two mutations is also a planted bug by itself. |
+| The unit test of `rollback_check` | It also splits the items over two and four replies. |
+| `opening_takes_as_many_disk_calls_*`, `power-6` | A start must sync the history, so the first cannot forbid that again. Unit tests of `directories.rs` count the calls on both sides of 4,096 files. `power-6` has enough files for `syncfs`, which `strace` showed to fail. |
+| `clients-3`, `break-time-5` | The first checks why a replica stopped. The second checks the exit codes and all three limits. |
+| `datapath-1` | `datapath-1c` requires a third of the rate at 3 Mbit/s, and tolerates only the known failure of up to two consumers. |
+| `recovery-2` | Both replicas have the low rates again, and the command may take 600 s. The release with the original bug cannot run this script, because its `member replace` does not wait for the history. |
+
+These checks are unchanged:
+
+- `submit_requests` still waits for the commit. Without that wait, one of two stopped backups had recorded the commit in 50 of 50 attempts, so a test hardly reaches that window.
+  `unconfirmed_entries_of_a_lone_survivor_get_new_ops` and `check_unrecorded_commits` construct that state.
+- `replica_that_is_several_checkpoints_behind_uses_helper_threads` delays a write by 2 s, and has its original assertions. A checkpoint whose hashing starts before the monitor has seen the stall gets no helpers, which only costs time.
+- `accept-answer-to-earlier-probe` removes three guards, because the checksum of the boot records refuses the response without the check of `boot_id`.
+- `TestCluster` sets `membership_check_ms = 0`, because each start of one or two replicas in a user's test would otherwise take 2 s longer. The seeds have that wait at every restart.
+- The liveness check still excuses four disputes after nondeterminism, and treats `Resumed` as `Unverified` outside one phase.
+
+**`saturated_connection_with_fragments_*`** took from 7 to over 60 s, all of it in its setup. Fragments begin after 2 s without congestion or two unanswered probes, and on a busy host a saturated path has
+one of those more often. With six runs on one busy core, the first setup saw up to 106 late probes, and the test took 24 to 46 s. The setup now waits on an idle path, and six such runs took 10 s each.

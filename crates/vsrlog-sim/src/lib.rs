@@ -45,7 +45,7 @@ pub use cluster::{
 };
 pub use coverage::Coverage;
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
-pub use driver::{Report, Verbosity, run_seed};
+pub use driver::{FIRST_PLAIN_LOG_SEED, Report, Verbosity, run_seed};
 pub use network::{ClientId, LinkState, MAX_CLIENT_COUNT, NetworkOptions, Node, Packet, RuleId};
 pub use records::HistoryOptions;
 pub use runner::{Failure, Summary, check_seed, check_seeds};

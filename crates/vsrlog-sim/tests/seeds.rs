@@ -1,18 +1,31 @@
 //! A fixed range of the random driver's seeds.
 
 use vsrlog_core::TraceEvent;
-use vsrlog_sim::{Verbosity, check_seeds, run_seed};
+use vsrlog_sim::{FIRST_PLAIN_LOG_SEED, Summary, Verbosity, check_seeds, run_seed};
 
 const SEED_COUNT: u64 = 5000;
+const PLAIN_LOG_SEED_COUNT: u64 = 1000;
 
-#[test]
-fn fixed_seeds_pass_and_reach_every_rare_branch() {
+fn assert_seeds_pass(first_seed: u64, seed_count: u64) -> Summary {
     let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
-    let summary = check_seeds(0..SEED_COUNT, thread_count, 1, |_| {});
-
+    let summary = check_seeds(first_seed..first_seed + seed_count, thread_count, 1, |_| {});
     if let Some(failure) = summary.failures.first() {
         panic!("{failure}");
     }
+    summary
+}
+
+#[test]
+fn fixed_seeds_of_the_plain_log_pass() {
+    let summary = assert_seeds_pass(FIRST_PLAIN_LOG_SEED, PLAIN_LOG_SEED_COUNT);
+
+    assert!(summary.coverage.count_mark("liveness: AllProgressed") > PLAIN_LOG_SEED_COUNT * 8 / 10);
+}
+
+#[test]
+fn fixed_seeds_pass_and_reach_every_rare_branch() {
+    let summary = assert_seeds_pass(0, SEED_COUNT);
+
     let is_unreached = |&&event: &&TraceEvent| summary.coverage.count_event(event) == 0;
     let unreached_events: Vec<_> = TraceEvent::ALL.iter().filter(is_unreached).collect();
     // The simulator creates no membership of release 0.1.0. The cluster test
@@ -24,6 +37,7 @@ fn fixed_seeds_pass_and_reach_every_rare_branch() {
         "liveness: DemotedWithHungDisk",
         "liveness: HealedQuorumAfterDemotion",
         "liveness: AbandonedSessionExpired",
+        "liveness: OperatorAcceptedExecutable",
         "call: ReplyOfClone",
         "call: SessionConflict",
         "poll: StaleRead",

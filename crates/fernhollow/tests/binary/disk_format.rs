@@ -186,10 +186,22 @@ fn balance_at_a_time_fails_if_it_depends_on_a_lost_timestamp() {
     for name in ["whole", "recent"] {
         let (cluster, expected) = open_history_fixture(name);
         let _processes = cluster.start_replicas();
-        cluster.run_client("import-log");
-        for (round, balance) in [100, 199, 298].into_iter().enumerate() {
+        let cases = [100, 199, 298].into_iter().enumerate().map(|(round, balance)| {
             let timestamp_ns = expected[round * ROUND_SIZE]["timestamp_ns"].as_u64().unwrap();
-            let arguments = format!("2 --at-time {}", timestamp_ns + 1);
+            (round, format!("2 --at-time {}", timestamp_ns + 1), balance)
+        });
+        // The import may still be running, so a timestamp may be missing. No balance may be wrong.
+        for (_, arguments, balance) in cases.clone() {
+            let mut command = cluster.build_client_command(&format!("balance {arguments}"));
+            let output = command.output().unwrap();
+            let (text, expected_text) = match output.status.success() {
+                true => (&output.stdout, format!(" {balance}\n")),
+                false => (&output.stderr, "timestamps".to_owned()),
+            };
+            assert!(String::from_utf8_lossy(text).contains(&expected_text), "{output:?}");
+        }
+        cluster.run_client("import-log");
+        for (round, arguments, balance) in cases {
             if name == "recent" && round < 2 {
                 expect_error(
                     &mut cluster.build_client_command(&format!("balance {arguments}")),

@@ -245,11 +245,12 @@ impl Cluster {
         let (name, host) = (Node::from(replica), &self.hosts[replica.to_index()]);
         let is_justified = match error {
             FatalError::Diverged(_) => self.protocol.has_deviated(replica),
-            FatalError::ReplayMismatch(_) => self.may_fail_replay(replica),
-            FatalError::ReplayExceedsMemory { .. } => self.has_changed_logic(replica),
-            FatalError::UncheckedReplay { .. } => {
-                self.has_changed_logic(replica) || host.executable_id != 1
+            FatalError::ReplayMismatch(mismatch) => {
+                self.may_fail_replay(replica)
+                    || mismatch.has_other_replies && host.has_given_wrong_replies
             }
+            FatalError::ReplayExceedsMemory { .. } => self.has_changed_logic(replica),
+            FatalError::UncheckedReplay { .. } => host.needs_consent,
             FatalError::Removed { epoch } => {
                 self.coverage.record_mark("host: Removed");
                 !self.protocol.log.epochs.get_membership(epoch).contains(replica)

@@ -14,18 +14,22 @@ const CHANGED_EXECUTABLE_ID: u64 = u64::MAX;
 
 impl Host {
     pub(super) fn configure_executable(
-        &self,
+        &mut self,
         config: &mut ProtocolConfig,
         stored: &StoredState,
         has_changed_logic: bool,
     ) {
         config.executable_id =
             if has_changed_logic { CHANGED_EXECUTABLE_ID } else { self.executable_id };
-        // An operator who reverts changed logic knows that the original binary gives the right results.
-        let is_reverted =
-            !has_changed_logic && stored.durable_state.executable.id == CHANGED_EXECUTABLE_ID;
+        // An operator consents only to a binary with the original logic.
         config.accepted_executable_op =
-            if is_reverted { u64::MAX } else { self.accepted_executable_op };
+            if has_changed_logic { 0 } else { self.accepted_executable_op };
+        if !has_changed_logic {
+            config.accepted_replay_op = config.accepted_replay_op.max(self.accepted_replay_op);
+        }
+        self.needs_consent = ![0, config.executable_id]
+            .contains(&stored.durable_state.executable.id)
+            && config.accepted_executable_op <= stored.checkpoint.head.op.0;
     }
 }
 
@@ -38,6 +42,21 @@ impl Cluster {
     /// Sets `accepted_executable_op` for the later boots of `replica`.
     pub fn set_accepted_executable_op(&mut self, replica: ReplicaId, op: OpNumber) {
         self.hosts[replica.to_index()].accepted_executable_op = op.0;
+    }
+
+    /// Sets `accepted_replay_op` for the later boots of `replica`, if its earlier replies may have been the wrong ones.
+    pub(crate) fn accept_other_replies(&mut self, replica: ReplicaId, op: OpNumber) {
+        let host = &mut self.hosts[replica.to_index()];
+        if host.has_given_wrong_replies {
+            host.accepted_replay_op = op.0;
+        }
+    }
+
+    /// Returns whether `replica` runs a changed executable without consent, and has not finished the check of its replay.
+    pub(crate) fn is_executable_unaccepted(&self, replica: ReplicaId) -> bool {
+        let host = &self.hosts[replica.to_index()];
+        host.needs_consent
+            && self.protocol.get_recorded_executable_id(replica) != host.executable_id
     }
 
     /// Gives the next boot of `replica`, and no later one, a binary with `change`.

@@ -51,11 +51,42 @@ impl Driver {
 
     /// Selects the binary for the next boot of `replica`.
     pub(super) fn sample_changed_logic(&mut self, replica: ReplicaId) {
-        if self.cluster.get_options().protocol.checks_replay {
+        // Snapshots that differ among the peers prove nothing about a replay, so it is then accepted.
+        if self.cluster.get_options().protocol.checks_replay
+            && self.parameters.nondeterministic_replica.is_none()
+        {
             let change = self.rng.sample_element(&[ChangedLogic::State, ChangedLogic::Replies]);
-            self.cluster
-                .set_changed_logic(replica, self.rng.sample_bernoulli(0.25).then_some(change));
+            let is_changed = self.rng.sample_bernoulli(self.parameters.changed_logic_probability);
+            self.cluster.set_changed_logic(replica, is_changed.then_some(change));
         }
+        if self.rng.sample_bernoulli(self.parameters.changed_executable_probability) {
+            self.cluster.set_executable_id(replica, self.rng.u64(1..=3));
+        }
+    }
+
+    /// Gives the consent that the error of the stopped `replica` asks for.
+    pub(super) fn accept_refused_replay(&mut self, replica: ReplicaId) {
+        match self.cluster.find_fatal_error(replica) {
+            Some(&FatalError::UncheckedReplay { last_op }) => {
+                self.record_mark("liveness: OperatorAcceptedExecutable");
+                self.cluster.set_accepted_executable_op(replica, last_op);
+            }
+            Some(&FatalError::ReplayMismatch(mismatch)) if mismatch.has_other_replies => {
+                self.cluster.accept_other_replies(replica, mismatch.last_op);
+            }
+            _ => {}
+        }
+    }
+
+    /// If a replica of `group` waits with a changed executable instead of stopping, stops it, gives it the consent and
+    /// returns true. Absent members can justify that wait. Without any, it is an open bug: see `journal/failing-seeds.md`.
+    pub(super) fn accept_waiting_executable(&mut self, group: &[ReplicaId]) -> bool {
+        let replica = group.iter().find(|&&replica| self.cluster.is_executable_unaccepted(replica));
+        let Some(&replica) = replica else { return false };
+        self.record_mark("liveness: OperatorAcceptedWaitingExecutable");
+        self.cluster.set_accepted_executable_op(replica, self.cluster.get_commit());
+        self.cluster.kill_replica(replica);
+        true
     }
 
     pub(super) fn revert_changed_logic(&mut self) {

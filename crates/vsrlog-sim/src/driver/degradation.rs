@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use vsrlog_core::TraceEvent;
 use vsrlog_core::message::ViewChangeReason;
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::{ReplicaId, ReplicaSet, View};
+use vsrlog_core::{TraceEvent, WaitReason};
 
 use super::Driver;
 use super::liveness::{PROGRESS_TIMEOUT_COUNT, count_yields};
@@ -78,8 +78,13 @@ impl Driver {
             while !is_excused(&self.cluster)
                 && (self.cluster.get_result(call).is_none() || self.cluster.get_time() < next_time)
             {
+                let has_stepped = self.cluster.run_step(deadline);
+                if !has_stepped && awaits_unavailable_chunk(&self.cluster, primary) {
+                    self.record_mark("liveness: DemotionWaitedForChunk");
+                    return hung.iter().for_each(|&id| self.cluster.resume_stage(id, Stage::Write));
+                }
                 assert!(
-                    self.cluster.run_step(deadline),
+                    has_stepped,
                     "no progress: {intact:?} of view {view} stopped committing, with {crashed:?} down \
                      and the disks of {hung:?} hanging from {trigger:?} on\n{}",
                     self.cluster
@@ -101,6 +106,17 @@ impl Driver {
     }
 }
 
+/// Returns whether `primary` waits for a chunk of which no running member has an intact copy in its checkpoint.
+fn awaits_unavailable_chunk(cluster: &Cluster, primary: ReplicaId) -> bool {
+    let mut chunks = cluster.list_damaged_chunks(primary);
+    for replica in cluster.get_membership().iter_replicas().filter(|&id| cluster.is_running(id)) {
+        let stored = cluster.list_checkpoint_chunks(&cluster.get_status(replica).checkpoint);
+        let damaged = cluster.list_damaged_chunks(replica);
+        chunks.retain(|id| !stored.contains(id) || damaged.contains(id));
+    }
+    !chunks.is_empty() && cluster.get_status(primary).wait_reason == Some(WaitReason::DamagedChunk)
+}
+
 /// Returns whether `primary` has left `view` by a handover of its own, which it may have offered before
 /// the faults began.
 fn has_handed_over(cluster: &Cluster, primary: ReplicaId, view: View) -> bool {
@@ -119,6 +135,36 @@ fn list_configured_voters(membership: &Membership) -> ReplicaSet {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::driver::Verbosity;
+    use crate::{A, B, C, ClusterOptions};
+
+    #[test]
+    fn commits_are_required_only_while_a_running_replica_has_an_intact_chunk() {
+        let wait_counts = (1..8).map(|seed| {
+            let mut options =
+                ClusterOptions { zones: vec![0, 1, 2], ..Default::default() }.with_checkpoints();
+            options.protocol.demotion_timeout_ms = 128 * options.protocol.suspicion_timeout_ms;
+            let cluster = Cluster::start(options);
+            let mut driver = Driver { cluster, ..Driver::new(seed, Verbosity::Silent, None) };
+            let client = driver.cluster.add_client();
+            (0..8).for_each(|_| _ = driver.cluster.commit_checkpoint(client, &[A, B, C]));
+            driver.cluster.wait_for_convergence();
+            let checkpoint = driver.cluster.get_status(A).checkpoint;
+            for id in driver.cluster.list_checkpoint_chunks(&checkpoint) {
+                assert!(
+                    [A, C].into_iter().all(|replica| driver.cluster.corrupt_chunk(replica, id))
+                );
+            }
+
+            driver.require_commits_through_demotion(client);
+
+            let count =
+                driver.cluster.get_coverage().count_mark("liveness: DemotionWaitedForChunk");
+            assert_eq!(count > 0, !driver.cluster.is_running(B), "seed {seed}");
+            count
+        });
+        assert!((1..7).contains(&wait_counts.sum::<u64>()), "the same replica crashed each time");
+    }
 
     #[test]
     fn only_a_handover_of_the_primary_excuses_a_view_change() {

@@ -37,7 +37,7 @@ struct FullDisks<'a> {
     client: ClientId,
 }
 
-pub(super) fn run_full_disks(rng: &mut Rng, verbosity: Verbosity) -> Cluster {
+pub(super) fn run_full_disks(rng: &mut Rng, verbosity: Verbosity, checks_replay: bool) -> Cluster {
     let limits =
         HistoryLimits { segment_bytes: 32 << 10, node_item_count: 16, root_item_count: 32 };
     let history = HistoryOptions { limits, resident_count: rng.u64(..16), ..Default::default() };
@@ -49,6 +49,7 @@ pub(super) fn run_full_disks(rng: &mut Rng, verbosity: Verbosity) -> Cluster {
     options.protocol.checkpoint_lease_ms = 1_000;
     options.storage.segment_size = rng.sample_element(&[32 << 10, 64 << 10]);
     options.storage.reserve_margin = MARGIN_BYTES;
+    options.protocol.checks_replay = checks_replay;
     options.is_tracing = verbosity != Verbosity::Silent;
     options.is_tracing_heartbeats = verbosity == Verbosity::Heartbeats;
     let replicas = (0..options.zones.len() as u8).map(ReplicaId).collect();

@@ -52,10 +52,15 @@ impl Driver {
                 return;
             }
             let mut log = self.cluster.get_committed_log().iter().rev();
-            // A `Register` entry names the session that it evicts.
-            let end_kinds = [EntryKind::Expire, EntryKind::Register];
-            if log.any(|header| end_kinds.contains(&header.kind) && header.session == session) {
-                return self.record_mark("liveness: AbandonedSessionExpired");
+            let end_mark = log.find_map(|header| match header.kind {
+                _ if header.session != session => None,
+                EntryKind::Expire => Some("liveness: AbandonedSessionExpired"),
+                // A `Register` entry names the session that it evicts. That shows nothing about the expiry.
+                EntryKind::Register => Some("liveness: AbandonedSessionEvicted"),
+                _ => None,
+            });
+            if let Some(mark) = end_mark {
+                return self.record_mark(mark);
             }
             if self.rng.bool() {
                 self.request_handover(serving.0);
