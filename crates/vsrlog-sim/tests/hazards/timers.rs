@@ -234,6 +234,29 @@ fn time_with_full_disks_counts_toward_ages_only_if_the_state_machine_selects_tha
 }
 
 #[test]
+fn time_with_paused_backups_does_not_count_toward_a_timer() {
+    assert_outage_extends_timer(|cluster, _, backups| {
+        backups.iter().for_each(|&replica| cluster.pause_replica(replica));
+        cluster.run_for(DELAY * 2);
+        backups.iter().for_each(|&replica| cluster.resume_replica(replica));
+    });
+}
+
+#[test]
+fn one_way_partitions_do_not_count_toward_a_timer() {
+    for is_inbound in [false, true] {
+        assert_outage_extends_timer(|cluster, _, backups| {
+            let primary = [cluster.find_primary().unwrap()];
+            let sources = if is_inbound { backups } else { &primary };
+            cluster.cut_links(sources, &[A, B, C]);
+            cluster.cut_links(backups, backups);
+            cluster.run_for(DELAY * 2);
+            cluster.restore_links();
+        });
+    }
+}
+
+#[test]
 fn one_way_partition_adds_no_running_time() {
     let (mut cluster, client) = start_cluster(None);
     let op = cluster.commit_request(client).op;
