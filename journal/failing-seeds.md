@@ -50,6 +50,8 @@ committed entry, but a run ends at its first violation. Any change of the schedu
 | 310599 | The check: a client's probes share its link of 21 KB/s with a sample of the latency. One such sample of five is now ignored. | `latency_on_the_narrow_link_of_a_client_returns_to_normal` |
 | 990265, 60229 (both inferred from their description) | The check of commits through a demotion stopped every replica with an intact copy of a chunk, and still required answers | `commits_are_required_only_while_a_running_replica_has_an_intact_chunk` |
 | 247299; inferred: 80099, 108749, 142999, 169899 | The check: the links had room for heartbeats of twice their encoded size, so they carried more than the capacity from which the bound on admitted bytes follows. With 500 bytes for each, none of 100 schedules fails, against 43 of 200. | `windows_do_not_admit_a_backlog_at_several_entry_points` |
+| 635179 | [A lost write left the file of a deleted segment](bugs/segment-files-below-saved-bound.md) | `file_of_a_deleted_segment_below_the_saved_bound_is_freed` |
+| 9010461 | [A transfer never fetched the mirror of a lost node](bugs/seed-9010461-transfer-ignores-mirror-of-node.md) | `transfer_reads_the_copy_of_a_node_whose_loss` |
 
 ## Open
 
@@ -57,7 +59,6 @@ The scripts are expected to fail.
 
 | Seeds | Cause | Script |
 |---|---|---|
-| 635179 | The disk lost the write that lowers `unlinked_end`, and no boot looks for a segment file below that bound. The file of a deleted segment stays. The script restores such a file instead of losing the write. | `file_of_a_deleted_segment_below_the_saved_bound_is_freed` |
 | 8020730 of release 0.2.0 | [No replica recomputes a chunk from its whole log](bugs/seed-8020730-transfer-replaces-recomputing-replay.md) | `chunk_without_an_intact_copy_is_recomputed_from_a_whole_log` |
 | 1782, 2178, which pass only with an operator's consent | [A changed executable waits for ever](bugs/seed-1782-changed-executable-blocks-peers.md) | `changed_executable_with_an_older_checkpoint_does_not_block_its_unchanged_peers` |
 | 760199 | Inferred: an entry point keeps sending bodies to a backup that trails, and queues 1.15 s of them. | None. Its parameters pass with 100 other schedules. |

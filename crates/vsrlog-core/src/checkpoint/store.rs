@@ -129,6 +129,11 @@ pub trait ChunkStore: Send + Sync {
         false
     }
 
+    /// Like [`is_lost`](Self::is_lost), but a silent member or a read error may still hide a copy.
+    fn is_presumed_lost(&self, id: ChunkId) -> bool {
+        self.is_lost(id)
+    }
+
     /// Returns the layer that reads the chunks of an embedded store, if there is one.
     fn find_external_store(&self) -> Option<&ExternalChunkStore> {
         None

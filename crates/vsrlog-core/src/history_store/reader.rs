@@ -197,8 +197,16 @@ impl History {
         }
         let bytes = match (self.read_chunk(&HistoryChunk(*item)), item.mirror) {
             (Err(CheckpointError::Unavailable(id)), Some(segment)) => {
+                // The error decides which copy is fetched. It names a lost mirror only if the original is lost too.
+                let should_fetch_mirror = |mirror_id| {
+                    self.store.is_lost(id)
+                        || self.store.is_presumed_lost(id)
+                            && !self.store.is_presumed_lost(mirror_id)
+                };
                 match self.read_chunk(&HistoryChunk(Item { segment, ..*item })) {
-                    Err(CheckpointError::Unavailable(_)) if !self.store.is_lost(id) => {
+                    Err(CheckpointError::Unavailable(mirror_id))
+                        if !should_fetch_mirror(mirror_id) =>
+                    {
                         return Err(CheckpointError::Unavailable(id));
                     }
                     result => result?,

@@ -546,6 +546,11 @@ impl ChunkStore for TieredStore {
         id.find_segment_number().is_some_and(|number| self.lock_state().is_loss_confirmed(number))
     }
 
+    fn is_presumed_lost(&self, id: ChunkId) -> bool {
+        id.find_segment_number()
+            .is_some_and(|number| self.lock_state().inventory.lost.contains(&number))
+    }
+
     fn find_external_store(&self) -> Option<&ExternalChunkStore> {
         self.chunks.find_external_store()
     }

@@ -178,6 +178,10 @@ impl ChunkStore for ObservedStore {
         self.store.is_lost(id)
     }
 
+    fn is_presumed_lost(&self, id: ChunkId) -> bool {
+        self.store.is_presumed_lost(id)
+    }
+
     fn sync_chunks(&self) -> Result<(), CheckpointError> {
         self.store.sync_chunks()
     }

@@ -1,5 +1,6 @@
 //! Segments of the history that every voter has lost, and files that a replica has forgotten.
 
+use vsrlog_core::history_store::HistoryLimits;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_sim::{A, ArchiveFaults, B, C, Cluster, ClusterOptions, F, HistoryOptions, Stage};
 use vsrlog_storage::format_history_file_name;
@@ -59,6 +60,38 @@ fn standby_repairs_the_segment_and_the_object_that_the_only_voter_has_declared_l
 
     assert!(cluster.list_objects().contains(&(segment, true)));
     assert_eq!(get_history(&cluster, A).lost_segment_count, 0);
+}
+
+/// Seed 9010461. The list of the segments has nodes in some of them, and a copy of each node in another one.
+#[test]
+fn transfer_reads_the_copy_of_a_node_whose_loss_is_not_confirmed() {
+    let limits = HistoryLimits { segment_bytes: 4096, node_item_count: 4, root_item_count: 2 };
+    let history = Some(HistoryOptions { limits, resident_count: 2, ..Default::default() });
+    for index in 0..12 {
+        let options = ClusterOptions {
+            zones: vec![0],
+            spare_zones: vec![0, 0],
+            history,
+            ..Default::default()
+        };
+        let (mut cluster, client) = start_with_options(options.with_checkpoints());
+        cluster.commit_membership(&[A], &[B, C]);
+        cluster.wait_for_convergence();
+        commit_checkpoints(&mut cluster, client, &[A, B, C], 8);
+        cluster.run_for_timeouts(16);
+        cluster.isolate_replicas(&[B, C]);
+        let number = (cluster.list_segments(B).len() + index) as u64;
+        commit_checkpoints(&mut cluster, client, &[A], 30);
+        // Each call damages a random block.
+        (0..16).for_each(|_| assert!(cluster.corrupt_segment(A, number)));
+
+        // The transfer of each standby looks up the last segment of the other one.
+        cluster.restore_links();
+
+        let timeout = cluster.get_suspicion_timeout() * 1000;
+        let has_converged = cluster.run_until(timeout, |cluster| cluster.has_converged(&[A, B, C]));
+        assert!(has_converged, "a transfer waits for segment {number}\n{cluster}");
+    }
 }
 
 /// Runs until `replica` counts a segment as lost, and then checks for a while that it does not confirm that.

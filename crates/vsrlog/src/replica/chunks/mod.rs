@@ -247,6 +247,10 @@ impl ChunkStore for ManagedStore {
         self.context.store.is_lost(id)
     }
 
+    fn is_presumed_lost(&self, id: ChunkId) -> bool {
+        self.context.store.is_presumed_lost(id)
+    }
+
     fn sync_chunks(&self) -> Result<(), CheckpointError> {
         self.check_active()?;
         self.context.store.sync_chunks()
