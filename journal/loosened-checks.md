@@ -195,7 +195,7 @@ These repairs outdate the rows above that name the same check.
 | The simulator's `overload.rs` | The links have room for 500 bytes per heartbeat, and the largest had 487. Three of its four expected failures were errors of the check, and a second test limits the fourth. |
 | An eviction ended the check of an abandoned session | It still does, but the fixed seeds must now reach a real expiry. |
 | `hazards/replay.rs` ignored a first read | The exemption is removed. |
-| Cluster tests without idle checkpoints | Those of eight files have the default again. They also passed with intervals of 1, 40 and 300 ms. Six tests of `required_log.rs` and `survivors.rs` construct directories whose log or checkpoint must be at a certain op, and keep the setting. Two of them fail at 1 ms. |
+| Cluster tests without idle checkpoints | Those of nine files have the default again. They also passed with intervals of 1, 40 and 300 ms. Six tests of `required_log.rs` and `survivors.rs` construct directories whose log or checkpoint must be at a certain op, and keep the setting. Two of them fail at 1 ms. |
 | `one_way_partition_adds_no_running_time` | The test that it replaced is back beside it, with both directions and both bounds, and so is the case of paused backups. |
 | `PinnedClient` | It sends a first attempt before its retries. |
 | `restored_executable.rs`, `disk_format.rs` | The first also crashes directly after the accepted start, and the second also reads balances before `import-log`. |

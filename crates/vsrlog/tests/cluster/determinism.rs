@@ -14,8 +14,8 @@ use vsrlog::{
 };
 
 use crate::fixture::{
-    RequestCounter, assert_count, create_without_idle_checkpoints, get_count,
-    wait_for_distinct_checkpoints, wait_for_error, wait_until,
+    RequestCounter, assert_count, get_count, wait_for_distinct_checkpoints, wait_for_error,
+    wait_until,
 };
 use crate::positions::{connect_client, create_locations};
 use crate::survivors::create_lenient_options;
@@ -79,7 +79,7 @@ async fn submit_until(client: &Client, count: &mut u64, is_satisfied: impl Fn() 
 
 #[tokio::test]
 async fn hash_map_that_is_serialized_as_a_list_is_no_divergence() {
-    let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
     cluster.get_config_mut().storage.checkpoint_interval_mib = Some(1);
     cluster.get_config_mut().storage.log_retention_mib = 0;
     // With 64 keys, no two maps have the same order.
@@ -108,7 +108,7 @@ async fn hash_map_that_is_serialized_as_a_list_is_no_divergence() {
 
 #[tokio::test]
 async fn exact_comparison_detects_another_order() {
-    let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
     let create_machine = |_| HashedCounts {
         counts: (0..64).map(|key| (vec![key], 0)).collect(),
         comparison: Some(StateComparison::Exact),
@@ -125,7 +125,7 @@ async fn exact_comparison_detects_another_order() {
 
 #[tokio::test]
 async fn untyped_states_without_a_majority_stop_all_answers_until_one_is_kept() {
-    let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
     let create_machine = |id: ReplicaId| HashedCounts {
         counts: HashMap::from([(vec![], id.0.into())]),
         ..Default::default()
@@ -149,7 +149,7 @@ async fn untyped_states_without_a_majority_stop_all_answers_until_one_is_kept() 
 
 #[tokio::test]
 async fn replica_with_other_replies_than_the_majority_stops_and_names_the_ops() {
-    let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
     let create_machine =
         |id: ReplicaId| HashedCounts { local_value: id.0 / 2, ..Default::default() };
     cluster.start_stopped_replicas_with(create_machine).unwrap();
@@ -192,7 +192,7 @@ async fn metrics_of_the_majority_report_an_outvoted_member_until_it_is_replaced(
 
 #[tokio::test]
 async fn replies_without_a_majority_stop_all_answers_until_one_state_is_kept() {
-    let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
     cluster
         .start_stopped_replicas_with(|id| HashedCounts { local_value: id.0, ..Default::default() })
         .unwrap();
