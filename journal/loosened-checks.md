@@ -192,6 +192,7 @@ These repairs outdate the rows above that name the same check.
 |---|---|
 | Seeds | Every seed below 10^12 checks replays and takes idle checkpoints, also with nondeterminism, overload and full disks. 1,000 further fixed seeds run as the plain log. Changed logic and nondeterminism remain in separate seeds, because peers that differ prove nothing about a replay. |
 | The simulator's consent | A revert has no consent in advance, and `UncheckedReplay` is tolerated only if the directory records another executable. A third of the seeds also change to compatible executables. That found [a hang](bugs/seed-1782-changed-executable-blocks-peers.md), which the driver still excuses. |
+| Progress beside erased disks | One new exemption follows guarantee 13. If at most half of all voters run with an unchanged executable, and an absent or erased one may have run another, they may wait for the consent. Seed 2503 met that. Progress is required after the consent. |
 | The simulator's `overload.rs` | The links have room for 500 bytes per heartbeat, and the largest had 487. Three of its four expected failures were errors of the check, and a second test limits the fourth. |
 | An eviction ended the check of an abandoned session | It still does, but the fixed seeds must now reach a real expiry. |
 | `hazards/replay.rs` ignored a first read | The exemption is removed. |

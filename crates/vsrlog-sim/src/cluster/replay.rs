@@ -21,6 +21,7 @@ impl Host {
     ) {
         config.executable_id =
             if has_changed_logic { CHANGED_EXECUTABLE_ID } else { self.executable_id };
+        self.has_run_other_executable |= config.executable_id != 1;
         // An operator consents only to a binary with the original logic.
         config.accepted_executable_op =
             if has_changed_logic { 0 } else { self.accepted_executable_op };
@@ -54,9 +55,17 @@ impl Cluster {
 
     /// Returns whether `replica` runs a changed executable without consent, and has not finished the check of its replay.
     pub(crate) fn is_executable_unaccepted(&self, replica: ReplicaId) -> bool {
-        let host = &self.hosts[replica.to_index()];
-        host.needs_consent
-            && self.protocol.get_recorded_executable_id(replica) != host.executable_id
+        self.hosts[replica.to_index()].needs_consent && !self.is_executable_recorded(replica)
+    }
+
+    pub(crate) fn has_run_other_executable(&self) -> bool {
+        self.hosts.iter().any(|host| host.has_run_other_executable)
+    }
+
+    /// Returns whether the directory of `replica` records the executable that has the original logic.
+    pub(crate) fn is_executable_recorded(&self, replica: ReplicaId) -> bool {
+        self.protocol.get_recorded_executable_id(replica)
+            == self.hosts[replica.to_index()].executable_id
     }
 
     /// Gives the next boot of `replica`, and no later one, a binary with `change`.

@@ -14,6 +14,8 @@ use crate::state_machine::{ChangedLogic, Nondeterminism};
 const MAX_KEEP_STATE_COUNT: u64 = 4;
 /// The suspicion timeouts for which an operator repeats `keep-state`.
 const KEEP_STATE_TIMEOUTS: u32 = 64;
+/// A run may have it once for a quorum, and once for all replicas.
+const UNPROVEN_EXECUTABLE_MARK: &str = "liveness: OperatorAcceptedUnprovenExecutable";
 
 impl Driver {
     /// Damages some chunks of the checkpoint of `replica`, on one or several replicas.
@@ -87,6 +89,30 @@ impl Driver {
         self.cluster.set_accepted_executable_op(replica, self.cluster.get_commit());
         self.cluster.kill_replica(replica);
         true
+    }
+
+    /// If guarantee 13 lets `group` wait for the consent, stops it, gives it that and returns true. At most half of all
+    /// voters must be in it with an unchanged executable, and an absent or erased one may have run another.
+    pub(super) fn accept_unproven_executable(&mut self, group: &[ReplicaId]) -> bool {
+        let cluster = &mut self.cluster;
+        let voters = cluster.get_membership().get_voters();
+        let (unchanged, other): (Vec<_>, Vec<_>) = (voters.iter().filter(|id| group.contains(id)))
+            .partition(|&id| cluster.is_executable_recorded(id));
+        let has_absent_voter = unchanged.len() + other.len() < voters.count_replicas();
+        let may_wait = cluster.get_options().protocol.checks_replay
+            && !other.is_empty()
+            && 2 * unchanged.len() <= voters.count_replicas()
+            && (has_absent_voter || cluster.has_run_other_executable())
+            && group.iter().all(|&id| !cluster.get_status(id).is_ready())
+            && cluster.get_coverage().count_mark(UNPROVEN_EXECUTABLE_MARK) < 2;
+        if may_wait {
+            for &replica in group {
+                cluster.set_accepted_executable_op(replica, cluster.get_commit());
+                cluster.kill_replica(replica);
+            }
+            self.record_mark(UNPROVEN_EXECUTABLE_MARK);
+        }
+        may_wait
     }
 
     pub(super) fn revert_changed_logic(&mut self) {
