@@ -375,7 +375,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break-replay-6 | loss | `upgraded_standbys_rewrite_state` | [Fixed](bugs/break-replay-5-6-7-unchanged-minority-accepts-replay.md) |
 | break-replay-7 | loss | `replaced_disk_rewrites_state` | [Fixed](bugs/break-replay-5-6-7-unchanged-minority-accepts-replay.md) |
 | break-replay-8 | hang | `lagging_replica_never_becomes_ready` | [Fixed](bugs/break-replay-1-2-8-lagging-replica-blocks-upgrade.md) |
-| break-replay-9 | other | `slow_shutdown_checkpoint_blocks_upgrade` | [Open](bugs/break-replay-9-slow-shutdown-checkpoint.md) |
+| break-replay-9 | other | `slow_shutdown_checkpoint_blocks_upgrade` | [Fixed](bugs/break-replay-9-slow-shutdown-checkpoint.md) |
 | break-replay-10 | wrong | `wrong_minority_answers_after_timeout` | [Fixed](bugs/break-replay-10-wrong-minority-answers-after-timeout.md) |
 | break-restore-1 | loss | `nan_in_table_value_loses_data` | [Fixed](bugs/break-restore-1-nan-in-table-value.md) |
 | break-restore-2 | hang | `restored_ledger_starts_with_no_binary` | [Fixed](bugs/writer-1-restore-drops-conditional-append.md) |

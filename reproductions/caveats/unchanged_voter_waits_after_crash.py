@@ -7,7 +7,7 @@ replica starts with that same rebuild. CONTROL=1 upgrades the last member too. N
 
 import signal
 
-from fixture import IS_CONTROL, ProductFault, check_cases, create_service, run_test
+from fixture import IS_CONTROL, ProductFault, check_cases, create_service, run_test, wait_until
 
 
 def check_start(case):
@@ -21,6 +21,9 @@ def check_start(case):
             cluster.start_other_build(replica)
             cluster.wait_until_ready()
     cluster.run_command("submit", 100)
+    # A voter accepts only the requests that its log held before the crash.
+    commit = cluster.get_status()["commit"]
+    wait_until(lambda: cluster.list_statuses()[0]["synced_op"] >= commit, 30, "replica 0 lags")
     cluster.stop_replicas(cluster.replicas)
     for replica in (0, last):
         cluster.start_other_build(replica)
