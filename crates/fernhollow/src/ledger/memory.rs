@@ -103,6 +103,9 @@ pub(super) fn check_restore(account_count: usize, limit_bytes: u64) -> Result<()
 #[derive(Clone, Copy)]
 pub(super) struct CacheLimits {
     pub(super) record_count: usize,
+    /// Memory that more unsaved records have taken is released. It is between their share, and the 3/5 at which
+    /// accounts are refused.
+    pub(super) max_retained_record_count: u64,
     pub(super) filter_size: usize,
     pub(super) chunk_bytes: usize,
     pub(super) index_bytes: usize,
@@ -112,6 +115,7 @@ impl CacheLimits {
     pub(super) fn new(working_bytes: u64) -> Self {
         Self {
             record_count: (working_bytes / 4 / BYTES_PER_RECORD) as usize,
+            max_retained_record_count: working_bytes / 20 * 11 / BYTES_PER_RECORD,
             filter_size: (working_bytes / 4 / FILTER_BYTES_PER_ID) as usize,
             chunk_bytes: (working_bytes / 16) as usize,
             index_bytes: (working_bytes / 32) as usize,
@@ -171,7 +175,7 @@ impl TransientMemory {
 /// What takes memory now.
 pub(super) struct MemoryUse {
     pub(super) account_count: usize,
-    /// The records for which memory is allocated. Only a restore frees it.
+    /// The records for which memory is allocated. Only a restore frees it, or a checkpoint after an excess.
     pub(super) record_capacity: usize,
     /// That of holds, references, statuses and user data.
     pub(super) table_bytes: u64,

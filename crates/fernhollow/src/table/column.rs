@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use zerocopy::FromZeros;
 
-use super::mapping::{HUGE_PAGE_BYTES, Mapping};
+use super::mapping::{HUGE_PAGE_BYTES, Mapping, release_pages};
 use super::parallel::run_in_parallel;
 use super::prefault::{Prefaulter, add_lead_bytes};
 
@@ -107,6 +107,20 @@ impl<T: FromZeros + Copy> Column<T> {
     /// Removes all rows. Their memory stays committed.
     pub(crate) fn clear_rows(&mut self) {
         self.row_count = 0;
+    }
+
+    /// Returns the memory of the rows at `indexes` to the kernel. Their contents become unspecified.
+    pub(crate) fn release_rows(&mut self, indexes: std::ops::Range<usize>) {
+        let rows = &mut self[indexes];
+        // SAFETY: the rows are in the mapping, are borrowed exclusively, and are valid as zeros.
+        unsafe { release_pages(rows.as_mut_ptr().cast(), size_of_val(rows)) };
+    }
+
+    /// Removes all rows, and returns their memory and that of earlier ones to the kernel.
+    pub(crate) fn release_memory(&mut self) {
+        self.clear_rows();
+        // SAFETY: this is the whole mapping, and `&mut self` excludes every reference to its rows.
+        unsafe { release_pages(self.start.as_ptr(), self.mapping.get_size()) };
     }
 
     /// Commits the memory of the first `row_count` rows in the background, if the kernel grants it.

@@ -110,6 +110,11 @@ impl IndexPool {
         self.0.count_pages() * MIN_ENTRIES_PER_PAGE
     }
 
+    /// Returns the memory that no index uses to the kernel.
+    pub(crate) fn release_free_memory(&mut self) {
+        self.0.release_free_memory();
+    }
+
     /// Commits the memory of `entry_count` entries in the background.
     pub(crate) fn reserve_memory(&mut self, entry_count: usize) {
         self.0.reserve_memory(entry_count / MIN_ENTRIES_PER_PAGE);

@@ -98,6 +98,25 @@ impl Mapping {
     }
 }
 
+/// Returns the whole pages among the `size` bytes at `start` to the kernel. They become zeros, and stay mapped.
+///
+/// # Safety
+///
+/// The bytes are in a [`Mapping`], and the caller may overwrite them with zeros.
+pub(super) unsafe fn release_pages(start: *mut u8, size: usize) {
+    let page_size = rustix::param::page_size();
+    let offset = start.addr().next_multiple_of(page_size) - start.addr();
+    let size = size.saturating_sub(offset) / page_size * page_size;
+    #[cfg(target_os = "linux")]
+    // SAFETY: see above. The range was rounded inward, so no other byte changes.
+    if let Err(error) = unsafe {
+        let start = start.wrapping_add(offset);
+        mm::madvise(start.cast(), size, mm::Advice::LinuxDontNeed)
+    } {
+        tracing::warn!(%error, "cannot return {size} bytes of memory to the kernel");
+    }
+}
+
 /// Replaces the start of the mapping at `target` with that at `source`, which is unmapped.
 ///
 /// # Safety

@@ -47,6 +47,17 @@ impl<T: FromZeros + Copy> PagePool<T> {
     pub(super) fn release_pages(&mut self, pages: Vec<PageId>) {
         self.free_lists.push(pages);
     }
+
+    /// Returns the memory of the free pages to the kernel. The lowest are reused first, so they share huge pages.
+    pub(super) fn release_free_memory(&mut self) {
+        let mut pages = self.free_lists.concat();
+        pages.sort_unstable();
+        for run in pages.chunk_by(|first, second| first + 1 == *second) {
+            self.pages.release_rows(run[0] as usize..run[0] as usize + run.len());
+        }
+        pages.reverse();
+        self.free_lists = vec![pages];
+    }
 }
 
 impl<T: FromZeros + Copy> Index<PageId> for PagePool<T> {
@@ -62,5 +73,29 @@ impl<T: FromZeros + Copy> IndexMut<PageId> for PagePool<T> {
     #[inline]
     fn index_mut(&mut self, page: PageId) -> &mut T {
         &mut self.pages[page as usize]
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn release_zeroes_only_free_pages_and_keeps_them_reusable() {
+        const PAGE_SIZE: usize = 1 << 16;
+        let mut pool = PagePool::<[u8; PAGE_SIZE]>::new().unwrap();
+        for _ in 0..6 {
+            let page = pool.allocate_page();
+            pool[page].fill(1);
+        }
+        pool.release_pages(vec![4, 1]);
+        pool.release_pages(vec![2]);
+
+        pool.release_free_memory();
+
+        for (page, expected) in (0..).zip([1, 0, 0, 1, 0, 1]) {
+            assert!(pool[page].iter().all(|&byte| byte == expected), "page {page}");
+        }
+        assert_eq!([(); 4].map(|()| pool.allocate_page()), [1, 2, 4, 6]);
     }
 }

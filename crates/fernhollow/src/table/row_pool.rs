@@ -11,7 +11,7 @@ use std::sync::Arc;
 use zerocopy::FromZeros;
 
 use super::column::report_failed_growth;
-use super::mapping::{HUGE_PAGE_BYTES, Mapping};
+use super::mapping::{HUGE_PAGE_BYTES, Mapping, release_pages};
 use super::prefault::{Prefaulter, add_lead_bytes};
 
 const SLAB_BYTES: usize = 10 * HUGE_PAGE_BYTES;
@@ -99,6 +99,14 @@ pub(crate) struct OwnedRow<T> {
 unsafe impl<T: Send> Send for OwnedRow<T> {}
 // SAFETY: as above.
 unsafe impl<T: Sync> Sync for OwnedRow<T> {}
+
+impl<T: FromZeros + Copy> OwnedRow<T> {
+    /// Returns the row's memory to the kernel until its next use. Its contents become unspecified.
+    pub(crate) fn release_memory(&mut self) {
+        // SAFETY: the row is in a slab, is borrowed exclusively, and is valid as zeros.
+        unsafe { release_pages(self.row.as_ptr().cast(), size_of::<T>()) };
+    }
+}
 
 impl<T> Deref for OwnedRow<T> {
     type Target = T;

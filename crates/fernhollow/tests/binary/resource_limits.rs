@@ -1,6 +1,7 @@
 //! The memory and the threads of a replica.
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use fernhollow::wire::ReplyError;
 use fernhollow::{
@@ -131,6 +132,33 @@ async fn accounts_that_one_backup_cannot_hold_are_refused_and_transfers_commit()
     let _processes = cluster.start_replicas();
     assert_eq!(ledger.get_summary().await.unwrap().summary.account_count, account_count);
     create_accounts(&ledger, 40..80).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accounts_are_accepted_after_the_replay_of_a_log_that_preceded_the_limit() {
+    let mut cluster = TestCluster::create(1);
+    let processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let (ledger, first_batch) = (cluster.connect_ledger().await, build_batch());
+    ledger.create_transfers(&first_batch).await.unwrap();
+    create_transfers(&ledger, 250).await;
+    processes.kill_replica(0);
+    drop(processes);
+    cluster.edit_config(|config| config.storage.memory_limit_mib = Some(256));
+    let _processes = cluster.start_replicas();
+    let ledger = cluster.connect_ledger().await;
+
+    // Accounts are refused until the replayed records are in a checkpoint.
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while let Err(error) = create_accounts(&ledger, 0..1).await {
+        assert!(Instant::now() < deadline, "{error}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+
+    // These reuse the released memory, and the evicted ids are not paid again.
+    create_transfers(&ledger, 50).await;
+    ledger.create_transfers(&first_batch).await.unwrap();
+    assert_eq!(cluster.get_balance("2"), 100 + 301 * BATCH_SIZE as i128);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -335,7 +335,12 @@ impl Ledger {
         }
         // A checkpoint in the first format has less than memory does, and all replicas must answer alike.
         let is_first_format = self.journal.get_first_format_last_op() == self.journal.get_last_op();
+        let exceeds_memory_share = self.history.exceeds_memory_share();
         self.history.finish_checkpoint(filter, !is_first_format);
+        if exceeds_memory_share {
+            self.history.release_saved_records();
+            self.total_writer.lock().expect("the snapshot was written").release_memory();
+        }
         self.report_pending_migrations();
     }
 

@@ -88,6 +88,11 @@ impl TotalWriter {
         self.postings.reserve_memory(2 * record_count);
     }
 
+    /// Returns the buffer of postings to the kernel.
+    pub(super) fn release_memory(&mut self) {
+        self.postings.release_memory();
+    }
+
     /// Returns `length` words of the buffer of postings, which is unused between two calls of [`Self::write_totals`].
     pub(super) fn lend_buffer(&mut self, length: usize) -> &mut [u64] {
         self.postings.clear_rows();

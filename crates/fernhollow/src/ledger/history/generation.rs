@@ -36,6 +36,14 @@ impl GenerationPool {
         Ok(Self { pages: IndexPool::new()?, evicted_indexes: Vec::new() })
     }
 
+    /// Returns the memory of all evicted indexes to the kernel.
+    pub(super) fn release_free_memory(&mut self) {
+        for index in self.evicted_indexes.drain(..).flatten() {
+            index.release_pages(&mut self.pages);
+        }
+        self.pages.release_free_memory();
+    }
+
     /// Releases evicted indexes, as far as `entry_count` new entries may need their pages.
     pub(super) fn release_evicted_indexes(&mut self, entry_count: usize) {
         if let Some(indexes) = self.evicted_indexes.last_mut() {

@@ -330,6 +330,19 @@ impl IdHistory {
         }
     }
 
+    /// Returns whether the unsaved records exceed their share, as in a replay of a log that preceded the limit.
+    pub(super) fn exceeds_memory_share(&self) -> bool {
+        let Range { start, end } = self.records.get_unsaved_numbers();
+        end - start > self.cache_limits.max_retained_record_count
+    }
+
+    /// Evicts all saved records, so that none retains the index of its generation, and returns their memory to the kernel.
+    pub(super) fn release_saved_records(&mut self) {
+        self.evict_records(0);
+        self.records.release_free_memory();
+        self.pool.release_free_memory();
+    }
+
     /// Returns a copy of the window, and the records since the capture before.
     pub(super) fn capture_changes(&mut self) -> (Arc<Mutex<IdWindow>>, Vec<RecordRange>) {
         // A late id searches each generation with unsaved records, so one ends only at a capture.

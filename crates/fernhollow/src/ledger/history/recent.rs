@@ -22,6 +22,8 @@ pub(in crate::ledger) struct RecentRecords {
     open_page: RecordPage,
     /// Evicted pages, and copies of the open one. Those that a read still shares are reused later.
     spare_pages: VecDeque<Arc<RecordPage>>,
+    /// Spare pages whose memory the kernel has taken back.
+    released_pages: Vec<RecordPage>,
     pool: RowPool<[PackedRecord; PAGE_RECORDS]>,
     /// Earlier records are evicted.
     first_number: u64,
@@ -45,6 +47,7 @@ impl RecentRecords {
             full_pages: VecDeque::new(),
             open_page: RecordPage::new(pool.allocate_row()),
             spare_pages: VecDeque::new(),
+            released_pages: Vec::new(),
             pool,
             first_number: 0,
             first_unsaved_number: 0,
@@ -58,7 +61,7 @@ impl RecentRecords {
 
     /// Returns the records for which memory has been allocated.
     pub(in crate::ledger) fn get_capacity(&self) -> usize {
-        self.pool.count_rows() * PAGE_RECORDS
+        (self.pool.count_rows() - self.released_pages.len()) * PAGE_RECORDS
     }
 
     pub(in crate::ledger) fn get_extra_bytes(&self) -> usize {
@@ -98,7 +101,21 @@ impl RecentRecords {
         let spare_page = self.spare_pages.pop_front().and_then(|page| {
             Arc::try_unwrap(page).map_err(|shared| self.spare_pages.push_back(shared)).ok()
         });
-        spare_page.unwrap_or_else(|| RecordPage::new(self.pool.allocate_row()))
+        (spare_page.or_else(|| self.released_pages.pop()))
+            .unwrap_or_else(|| RecordPage::new(self.pool.allocate_row()))
+    }
+
+    /// Returns the memory of the spare pages that no read shares to the kernel.
+    pub(super) fn release_free_memory(&mut self) {
+        for page in std::mem::take(&mut self.spare_pages) {
+            match Arc::try_unwrap(page) {
+                Ok(mut page) => {
+                    page.release_memory();
+                    self.released_pages.push(page);
+                }
+                Err(shared) => self.spare_pages.push_back(shared),
+            }
+        }
     }
 
     #[inline(never)]

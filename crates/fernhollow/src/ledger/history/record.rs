@@ -158,6 +158,12 @@ impl RecordPage {
         }
     }
 
+    /// Removes the records, and returns their memory to the kernel.
+    pub(super) fn release_memory(&mut self) {
+        self.clear_records();
+        self.records.release_memory();
+    }
+
     pub(super) fn clear_records(&mut self) {
         self.record_count = 0;
         self.ops.clear();
