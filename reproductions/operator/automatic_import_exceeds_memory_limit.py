@@ -5,7 +5,8 @@
 2. It gets SIGTERM, and the current binary starts in the same control group. It can read operator.key.
 3. The script restarts it after each exit, as a supervisor does.
 
-Expected: the replica does not exit. With CONTROL=1, it cannot read operator.key, and the operator runs `import-log`.
+Expected: the replica does not exit, and `import-log` completes what it leaves.
+With CONTROL=1, it cannot read operator.key, and the operator runs `import-log`.
 Requires root, the version 1 memory controller, and 2 GB of disk under $TMPDIR, which must not be tmpfs.
 """
 
@@ -97,6 +98,10 @@ def run_old_release(cluster, group, work_directory):
         raise SetupError("release 0.1.0 has not survived in the control group")
 
 
+def has_import_ended(cluster):
+    return re.search("is imported|run `fernhollow import-log`", cluster.read_log(0))
+
+
 def upgrade_replica(cluster, group):
     cluster.use_current_release()
     if IS_CONTROL:
@@ -111,9 +116,7 @@ def upgrade_replica(cluster, group):
     exit_codes = []
     while len(exit_codes) < START_COUNT:
         process, start_time = start_limited_replica(cluster, group), time.monotonic()
-        wait_until(
-            lambda: cluster.replicas[0].poll() or "is imported" in cluster.read_log(0), TIMEOUT_S
-        )
+        wait_until(lambda: cluster.replicas[0].poll() or has_import_ended(cluster), TIMEOUT_S)
         print(f"exit code {process.poll()} after {time.monotonic() - start_time:.0f} s")
         if process.poll() is None:
             print(re.search(r"VmHWM.*", Path(f"/proc/{process.pid}/status").read_text())[0])
@@ -122,6 +125,9 @@ def upgrade_replica(cluster, group):
     if exit_codes:
         print(re.search(r"oom_kill \d+", (group / "memory.oom_control").read_text())[0])
         raise ProductFault(f"the upgraded replica has exited with {exit_codes}")
+    print(cluster.run_checked("import-log", timeout_s=240).strip())
+    if cluster.stop_replicas() != [0]:
+        raise ProductFault("the replica has exited during `import-log`")
 
 
 def run_scenario(work_directory):

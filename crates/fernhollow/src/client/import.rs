@@ -29,6 +29,8 @@ use crate::wire::{MAX_BATCH_SIZE, Operation, Write, decode_reply, encode_request
 const MAX_IMPORTED_SIZE: usize = 96;
 /// Bounds the rest of a request, with the headers of its columns.
 const MAX_HEADER_SIZE: usize = 512;
+/// The memory of a replayed transfer or of a discarded id.
+pub(super) const BYTES_PER_TRANSFER: u64 = 64;
 /// Bounds the memory of a replay that no operator has asked for to about 2 GB.
 const MAX_AUTOMATIC_REPLAY_COUNT: u64 = 32_000_000;
 const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -39,7 +41,8 @@ fn encode_status_query() -> Vec<u8> {
 
 pub(super) fn check_replay_count(transfer_count: u64, max_count: u64) -> Result<(), LedgerError> {
     if transfer_count > max_count {
-        let message = format!("an automatic import replays at most {max_count} transfers");
+        let message =
+            format!("the memory of an automatic import holds at most {max_count} transfers");
         return Err(LedgerError::Replay(
             io::Error::new(io::ErrorKind::OutOfMemory, message).into(),
         ));
@@ -271,9 +274,15 @@ impl LedgerClient {
     }
 
     /// Like [`LedgerClient::import_log`], but fails with [`LedgerError::Replay`] before it needs more than about
-    /// 2 GB of memory. Use it in the process of a replica.
+    /// 2 GB of memory.
     pub async fn import_log_with_bounded_memory(&self) -> Result<bool, LedgerError> {
-        self.run_import(MAX_AUTOMATIC_REPLAY_COUNT, &[]).await
+        self.import_log_within_memory(u64::MAX).await
+    }
+
+    /// Like [`LedgerClient::import_log_with_bounded_memory`], but also fails before it needs more than about
+    /// `max_bytes`. Use it in the process of a replica.
+    pub async fn import_log_within_memory(&self, max_bytes: u64) -> Result<bool, LedgerError> {
+        self.run_import(MAX_AUTOMATIC_REPLAY_COUNT.min(max_bytes / BYTES_PER_TRANSFER), &[]).await
     }
 
     /// Imports for a read, which also works without that. Returns whether it has completed an import.

@@ -3,7 +3,7 @@
 use vsrlog::{ApplyContext, OpNumber, Record, StateMachine};
 
 use super::LedgerError;
-use super::import::check_replay_count;
+use super::import::{BYTES_PER_TRANSFER, check_replay_count};
 use super::old_log::{LogBatch, OldLogReader};
 use crate::formats::FIRST_FORMAT;
 use crate::ledger::{Ledger, LedgerLimits};
@@ -30,8 +30,10 @@ impl<'a> Replay<'a> {
     ) -> Result<Self, LedgerError> {
         let ImportStatus { max_account_count, id_budget, .. } = status;
         let limits = LedgerLimits { max_account_count: max_account_count as u32, id_budget };
-        let ledger =
+        let mut ledger =
             Ledger::with_limits(limits).map_err(|error| LedgerError::Replay(error.into()))?;
+        // This bounds the memory that the ledger commits in advance.
+        ledger.fit_memory(max_transfer_count.saturating_mul(BYTES_PER_TRANSFER));
         Ok(Self {
             reader,
             requests: Default::default(),
@@ -48,7 +50,10 @@ impl<'a> Replay<'a> {
         transfer_count: usize,
     ) -> Result<Option<Vec<TransferResult>>, LedgerError> {
         while self.latest.0 < op {
-            check_replay_count(self.ledger.get_summary().transfer_count, self.max_transfer_count)?;
+            let summary = self.ledger.get_summary();
+            // An account takes about as much memory as a transfer.
+            let row_count = summary.transfer_count + summary.account_count;
+            check_replay_count(row_count, self.max_transfer_count)?;
             let Some(Record { position, timestamp, body, .. }) = self.requests.next() else {
                 match self.reader.read_batch().await? {
                     LogBatch::Requests(requests) => self.requests = requests.into_iter(),

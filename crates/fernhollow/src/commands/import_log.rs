@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use fernhollow::{Ledger, LedgerClient, LedgerError};
 use vsrlog::op_ranges::parse_op_range;
+use vsrlog::resources::find_memory_limit;
 use vsrlog::{CallError, ClientError, Config, OpNumber, ReplicaId};
 use vsrlog_cli::ClientArguments;
 
@@ -17,6 +18,8 @@ pub(super) const REPLICA_DELAY: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Each attempt replays the log up to the transfers that do not fit.
 const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// A replica leaves an eighth of its memory limit free.
+const MEMORY_LIMIT_DIVISOR: u64 = 8;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -67,10 +70,11 @@ pub(crate) fn import_when_pending(ledger: Ledger, config: Config, id: ReplicaId)
 /// Waits for the cluster for as long as that takes.
 fn repeat_import(config: &Config) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let max_bytes = find_memory_limit(config).unwrap_or(u64::MAX) / MEMORY_LIMIT_DIVISOR;
     loop {
         let result = runtime.block_on(async {
             let client = LedgerClient::connect(config).await?;
-            let result = client.import_log_with_bounded_memory().await;
+            let result = client.import_log_within_memory(max_bytes).await;
             client.get_log_client().close().await;
             result
         });

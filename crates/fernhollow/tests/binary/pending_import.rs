@@ -103,6 +103,22 @@ fn import_stops_at_a_damaged_entry_until_it_is_skipped() {
 }
 
 #[test]
+fn import_stops_at_its_memory_bound_and_a_later_one_completes_it() {
+    let (mut cluster, expected) = open_history_fixture("whole");
+    let operator_config = remove_operator_key(&mut cluster);
+    let _processes = cluster.start_replicas();
+    cluster.edit_config(|config| *config = operator_config);
+    let ledger = LedgerClient::connect(&cluster.config.to_operator_config()).wait().unwrap();
+
+    let error = ledger.import_log_within_memory(64).wait().unwrap_err();
+
+    assert!(matches!(error, LedgerError::Replay(_)), "{error}");
+    assert!(ledger.import_log_within_memory(8 << 20).wait().unwrap());
+    let export = format!("export --to-op {}", get_op(expected.last().unwrap()));
+    assert_eq!(parse_lines(&cluster.run_client(&export)), expected);
+}
+
+#[test]
 fn deletion_by_time_uses_the_timestamps_of_the_log_if_the_import_is_blocked() {
     let (mut cluster, expected) = open_history_fixture("whole");
     damage_entry(&cluster, get_op(&expected[ROUND_SIZE]));
