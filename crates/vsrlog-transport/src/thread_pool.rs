@@ -38,13 +38,29 @@ pub struct PoolOptions {
     /// Whether the tasks only speed up work that is also done without them. Such a pool gets no thread while the
     /// process is near its limit on threads. The default is false.
     pub is_optional: bool,
+    /// Whether one task may wait indefinitely while the others must still run. The second thread of such a pool may
+    /// use half of the threads that are reserved near the limit. The default is false.
+    pub needs_second_thread: bool,
 }
 
 impl PoolOptions {
     /// Returns the default options.
     pub fn new(name: impl Into<String>, class: ThreadClass, max_thread_count: usize) -> Self {
         let idle_timeout = Duration::from_secs(10);
-        Self { name: name.into(), class, max_thread_count, idle_timeout, is_optional: false }
+        let (is_optional, needs_second_thread) = (false, false);
+        Self {
+            name: name.into(),
+            class,
+            max_thread_count,
+            idle_timeout,
+            is_optional,
+            needs_second_thread,
+        }
+    }
+
+    /// Sets `needs_second_thread`.
+    pub fn require_second_thread(self) -> Self {
+        Self { needs_second_thread: true, ..self }
     }
 
     /// Sets `is_optional`.
@@ -190,7 +206,11 @@ impl SharedPool {
             state.starting_count -= 1;
             return Ok(());
         }
-        let may_use_reserve = !self.options.is_optional && state.running_count == 0;
+        let may_use_reserve = match state.running_count {
+            0 => !self.options.is_optional,
+            1 => self.options.needs_second_thread && *spare_count > RESERVED_THREAD_COUNT / 2,
+            _ => false,
+        };
         drop(state);
         if *spare_count <= RESERVED_THREAD_COUNT && !may_use_reserve {
             return Err(io::Error::other(format!("pids.max allows only {spare_count} more")));
@@ -341,6 +361,19 @@ mod tests {
         barrier.wait();
         pool.stop_threads();
         assert_eq!(Arc::strong_count(&barrier), 1);
+    }
+
+    #[test]
+    fn required_second_thread_uses_only_half_of_the_reserve() {
+        let options = PoolOptions::new("test", ThreadClass::Interactive, 3)
+            .with_idle_timeout(Duration::from_secs(600))
+            .require_second_thread();
+        for (mut spare_count, expected) in [(8, [true, true, false]), (5, [true, false, false])] {
+            let pool = ThreadPool::new(options.clone()).unwrap();
+            pool.shared.lock_state().starting_count = 3;
+            let results = [(); 3].map(|()| pool.shared.start_thread(&mut spare_count).is_ok());
+            assert_eq!(results, expected);
+        }
     }
 
     #[test]

@@ -201,6 +201,11 @@ impl TaskPool {
         self.offer_task(usize::MAX, run);
     }
 
+    /// See [`ThreadPool::reserve_threads`].
+    pub(super) fn reserve_threads(&self, thread_count: usize) -> usize {
+        self.threads.reserve_threads(thread_count)
+    }
+
     /// See [`ThreadPool::offer_task`].
     pub(super) fn offer_task(
         &self,

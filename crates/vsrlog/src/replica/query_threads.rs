@@ -13,10 +13,10 @@ use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender, at, bounded, select};
 use vsrlog_core::{DeferredPrefetch, DeferredRead, ExecutorOutput, FatalError};
-use vsrlog_transport::{PoolOptions, ThreadClass};
+use vsrlog_transport::{PoolOptions, ThreadClass, read_thread_limit};
 
 use super::ReplicaError;
-use super::chunks::run_without_repair_wait;
+use super::chunks::{RemotePermits, run_without_repair_wait};
 use super::client_output::ClientOutput;
 use super::lifecycle::{Lifecycle, TaskPool, ThreadGroup, describe_panic};
 use super::protocol_host::Event;
@@ -31,6 +31,8 @@ const THREAD_COUNT: usize = 12;
 pub(super) const MAX_REMOTE_THREAD_COUNT: usize = THREAD_COUNT - 4;
 const MAX_CONNECTION_THREAD_COUNT: usize = MAX_REMOTE_THREAD_COUNT / 2;
 const PREFETCH_THREAD_COUNT: usize = 4;
+/// From this limit on the process's threads, a busy replica can start all that it needs.
+const SUFFICIENT_THREAD_LIMIT: u64 = 96;
 
 /// The time is that at which the read reached the apply thread.
 type QueuedRead = (DeferredRead, Option<StageGuard>, Instant);
@@ -60,7 +62,8 @@ impl QueryPool {
         clients: &ClientOutput,
         protocol: &Arc<ProtocolRunner>,
     ) -> Result<Arc<Self>, ReplicaError> {
-        let options = PoolOptions::new("query", ThreadClass::Background, THREAD_COUNT);
+        let options = PoolOptions::new("query", ThreadClass::Background, THREAD_COUNT)
+            .require_second_thread();
         let prefetch_options =
             PoolOptions::new("prefetch", ThreadClass::Compute, PREFETCH_THREAD_COUNT);
         Ok(Arc::new(Self {
@@ -74,6 +77,14 @@ impl QueryPool {
             clients: clients.clone(),
             protocol: Arc::clone(protocol),
         }))
+    }
+
+    /// Makes `permits` leave one of this pool's threads, if the process's limit can deny it some.
+    pub(super) fn limit_remote_reads(&self, permits: &RemotePermits) {
+        if read_thread_limit().is_some_and(|limit| limit < SUFFICIENT_THREAD_LIMIT) {
+            let threads = self.threads.clone();
+            permits.limit_to_threads(Box::new(move |count| threads.reserve_threads(count)));
+        }
     }
 
     pub(super) fn queue_read(self: &Arc<Self>, read: DeferredRead, arrival_time: Instant) {

@@ -9,6 +9,7 @@ mod job_store;
 mod pacer;
 mod read_back;
 mod read_pool;
+mod remote_permits;
 mod throttle;
 
 use std::cell::Cell;
@@ -20,7 +21,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use vsrlog_core::checkpoint::{
     CheckpointError, ChunkEvent, ChunkId, ChunkStore, ExternalChunkStore, MirroredChunkStore,
 };
@@ -30,6 +31,7 @@ use vsrlog_core::types::ReplicaId;
 pub(super) use self::job_store::JobStore;
 pub(super) use self::pacer::{DiskLoad, Pacer, RateMeter};
 pub(super) use self::read_pool::ReadPool;
+pub(super) use self::remote_permits::RemotePermits;
 pub(super) use self::throttle::Throttle;
 use super::lifecycle::Lifecycle;
 use super::protocol_host::Event;
@@ -76,7 +78,7 @@ pub(super) struct StoreContext {
     /// Its threads may wait for the archive, so no request shares them.
     pub(super) cold_read_pool: ReadPool,
     /// A read of the history holds one from its first range that is not on the local disk.
-    pub(super) remote_read_permits: Arc<Semaphore>,
+    pub(super) remote_read_permits: RemotePermits,
     pub(super) disk_load: Arc<DiskLoad>,
     pub(super) checkpoint_rate_mib_s: u64,
     pub(super) restore_pacer: Mutex<Pacer>,
@@ -118,7 +120,7 @@ impl ManagedStore {
         repair_timeout: Duration,
     ) -> Result<Bytes, CheckpointError> {
         let StoreContext { store, remote_read_permits, .. } = &*self.context;
-        let acquire_permit = || Arc::clone(remote_read_permits).try_acquire_owned().ok();
+        let acquire_permit = || remote_read_permits.acquire_permit();
         self.check_active()?;
         match store.read_ranges(std::slice::from_ref(range)) {
             Err(CheckpointError::Unavailable(_))
@@ -289,7 +291,7 @@ mod tests {
             protocol: ProtocolRunner::new().unwrap(),
             read_pool: start_pool(),
             cold_read_pool: start_pool(),
-            remote_read_permits: Arc::new(Semaphore::new(1)),
+            remote_read_permits: RemotePermits::new(1),
             disk_load: Arc::default(),
             checkpoint_rate_mib_s: 64,
             restore_pacer: Mutex::new(Pacer::with_fixed_rate(64)),
@@ -348,7 +350,7 @@ mod tests {
             assert_eq!(local.unwrap(), ["a"]);
             assert!(matches!(remote, Err(CheckpointError::Unavailable(_))));
         });
-        assert_eq!(store.context.remote_read_permits.available_permits(), 1);
+        assert_eq!(store.context.remote_read_permits.count_holders(), 0);
     }
 
     /// A state transfer cancels the running job, and a fatal error of any job stops the replica.
