@@ -75,7 +75,7 @@ tables of accounts was not measured.
 
 ## What remains
 
-- The pools of records never shrink, so a ledger that has been busy refuses accounts earlier than one that has just started.
+- The pools of records shrink only after they have exceeded their share (`bugs/operator3-5-long-replay-refuses-accounts.md`), so a ledger that has been busy refuses accounts earlier than one that has just started.
 - A primary that started while a member was down does not know its limit. That member then pauses its replay during each checkpoint, which suffices
   for intervals of up to twice its own with their overrun.
 - Retained replies affect results, and `max_queue_bytes` must be equal on all replicas, so neither follows the limit.

@@ -6,4 +6,5 @@
 - **Cause:** Only the primary fits the checkpoint interval to the members' limits, and the log precedes the new limit. The replica replays that whole interval
   instead of fetching a later checkpoint.
 - **Reproduction:** `deploy/smaller_replacement_exceeds_memory_limit.py`. It is manual, because it needs root and version 1 control groups.
-- **Fix:** None yet.
+- **Fix:** None, and none was attempted. The replica could fetch a later checkpoint when the uncaptured entries exceed its own limit. That changes the choice
+  between a replay and a state transfer, and needs a fallback for peers without such a checkpoint.

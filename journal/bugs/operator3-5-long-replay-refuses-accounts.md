@@ -5,4 +5,7 @@
   that replica restarted.
 - **Cause:** `ledger/memory.rs` reserves 5/3 of the allocated records. The replay had allocated more than their share, and only a restore freed them.
 - **Reproduction:** `deploy/smaller_replacement_refuses_accounts.py`. It is manual, because it needs root and version 1 control groups.
-- **Fix:** None yet.
+- **Fix:** If the unsaved records exceed 11/20 of the working memory when a checkpoint finishes, the ledger evicts all saved records. It returns their pages, those
+  of their index and the buffer of postings to the kernel. Their share is 1/2, and accounts are refused from 3/5 on.
+- **Test:** `accounts_are_accepted_after_the_replay_of_a_log_that_preceded_the_limit` and `release_zeroes_only_free_pages_and_keeps_them_reusable`.
+- **Cost:** The id cache is empty after such a checkpoint. Accounts are still refused until it has finished.
