@@ -211,7 +211,7 @@ impl Storage {
         );
         space.measure_space()?;
         space.check_reserve();
-        let preparer = SegmentPreparer::new(pool);
+        let preparer = SegmentPreparer::new(pool, Arc::clone(&chunks));
         Ok(Self { stored_state, membership, writer, reader, preparer, scrubber, chunks, segments })
     }
 }

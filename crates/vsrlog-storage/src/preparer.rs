@@ -16,6 +16,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use vsrlog_core::DiskStatus;
 use vsrlog_core::storage::DiskState;
 
+use crate::chunks::DiskChunkStore;
 use crate::disk::{
     BLOCK_SIZE, Disk, allocate_holes, count_blocks, create_file, delete_if_present, sync_directory,
 };
@@ -281,11 +282,12 @@ impl SegmentPool {
 /// caller paces.
 pub struct SegmentPreparer {
     pool: Arc<SegmentPool>,
+    chunks: Arc<DiskChunkStore>,
 }
 
 impl SegmentPreparer {
-    pub(crate) fn new(pool: Arc<SegmentPool>) -> Self {
-        Self { pool }
+    pub(crate) fn new(pool: Arc<SegmentPool>, chunks: Arc<DiskChunkStore>) -> Self {
+        Self { pool, chunks }
     }
 
     /// Adds or deletes one file or writes 256 KiB of zeros, and returns about how many bytes it wrote, or
@@ -295,7 +297,7 @@ impl SegmentPreparer {
     /// until later steps find room.
     pub fn run_step(&mut self) -> Result<Option<usize>, StorageError> {
         self.pool.space.measure_space()?;
-        let result = match self.pool.rebalance_files() {
+        let result = match self.rebalance_space() {
             Ok(false) => self.pool.fill_spare(),
             result => result.map(|_| Some(BLOCK_SIZE)),
         };
@@ -304,6 +306,14 @@ impl SegmentPreparer {
             return Ok(None);
         }
         result
+    }
+
+    /// Performs the most urgent change of the files, and returns whether there was one. Only a full disk takes
+    /// space from the chunk file.
+    fn rebalance_space(&self) -> Result<bool, StorageError> {
+        Ok(self.pool.rebalance_files()?
+            || (self.pool.get_disk_state() != DiskState::Available
+                && self.chunks.discard_unneeded_blocks()?))
     }
 
     /// Returns the use of the disk as of the last step, without a forecast.

@@ -147,6 +147,13 @@ impl SpaceBudget {
         }
     }
 
+    /// Returns what the reserve lacks for a checkpoint that replaces every chunk. The free blocks of the chunk file
+    /// must hold that part.
+    pub(crate) fn get_unreserved_checkpoint_size(&self) -> u64 {
+        let deficit = self.get_required_reserve_size().saturating_sub(self.reserve.get_size());
+        deficit + self.state_size.load(Relaxed).saturating_sub(self.get_replaced_size())
+    }
+
     /// Adds one file to the reserve if it is too small, and returns whether it did.
     pub(crate) fn grow_reserve(&self) -> Result<bool, StorageError> {
         let (size, margin_size) = (self.reserve.get_size(), self.get_margin_size());

@@ -38,6 +38,7 @@ impl Ledger {
             self.counters.transfer_count.saturating_add(item_count as u64);
 
         self.tables.expire_references(context, item_count);
+        self.tables.select_hold_merges(context);
 
         self.prefetch_totals();
         let mut results = std::mem::take(&mut self.batch.results);

@@ -24,6 +24,7 @@ impl Ledger {
             return;
         }
         self.begin_write(context);
+        self.tables.select_hold_merges(context);
         let window_move = self.plan_window_move(context, expired_holds.len());
         self.history.move_window(&window_move);
         let time = self.get_time();

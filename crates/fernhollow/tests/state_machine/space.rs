@@ -1,5 +1,7 @@
 //! The space that a deletion, a shorter id window and an archive free.
 
+use std::time::Duration;
+
 use fernhollow::TransferResult::{Exists, IdOutOfWindow, Ok};
 use fernhollow::wire::history::DeletionRequest;
 use fernhollow::{Transfer, TransferResult};
@@ -304,4 +306,61 @@ fn repetition_of_an_archived_id_reads_no_released_segment() {
     assert_ne!(ledger.create_transfer(transfers[0]), Ok);
 
     assert_eq!(ledger.store.take_counters().released_read_count, 0);
+}
+
+/// Creates holds, and closes them in ten steps, each with a deletion of all history and a checkpoint. Returns the
+/// root and the stored size of each checkpoint, beginning with the one that has all holds.
+fn close_holds(version: u32, is_voided: bool, is_restored: bool) -> Vec<(vsrlog::ChunkId, usize)> {
+    let mut ledger = TestLedger { version, ..TestLedger::new() };
+    let batches = Vec::from_iter((1..=10).map(|timeout_s| {
+        let build_hold = |index: u128| Transfer {
+            flags: Transfer::PENDING,
+            timeout_s: if is_voided { 0 } else { 100 * timeout_s },
+            ..build_transfer(START_MS, u128::from(timeout_s) << 32 | index)
+        };
+        Vec::from_iter((0..8_000).map(build_hold))
+    }));
+    batches.iter().for_each(|holds| ledger.assert_results(holds, Ok));
+    let free_history = |ledger: &mut TestLedger| {
+        ledger.now_ms += 100_000;
+        ledger.running_time += Duration::from_secs(100);
+        ledger.free_before_op(ledger.op.0 + 1);
+        is_restored.then(|| ledger.restore_checkpoint());
+        (ledger.take_checkpoint(), ledger.store.count_stored_bytes())
+    };
+    let mut checkpoints = vec![free_history(&mut ledger)];
+    for (index, holds) in batches.iter().enumerate() {
+        if is_voided {
+            let build_void = |(hold, suffix): (&Transfer, _)| Transfer {
+                id: build_transfer(ledger.now_ms, suffix).id,
+                pending_id: hold.id,
+                flags: Transfer::VOID_PENDING,
+                ..Transfer::default()
+            };
+            ledger.assert_results(&Vec::from_iter(holds.iter().zip(0..).map(build_void)), Ok);
+        }
+        while ledger.apply_due_timer() {}
+        checkpoints.push(free_history(&mut ledger));
+        assert_eq!(ledger.get_table_usage().hold_count, 8_000 * (9 - index as u64));
+    }
+    checkpoints
+}
+
+#[test]
+fn closing_of_holds_enlarges_the_state_by_at_most_a_ninth() {
+    for is_voided in [false, true] {
+        let checkpoints = close_holds(2, is_voided, false);
+
+        let sizes = Vec::from_iter(checkpoints.iter().map(|&(_, size)| size));
+        assert!(sizes.iter().all(|&size| size <= sizes[0] + sizes[0] / 9), "{sizes:?}");
+        assert_eq!(close_holds(2, is_voided, true), checkpoints);
+    }
+}
+
+/// Replicas of release 0.2.0 must reach the same chunks.
+#[test]
+fn first_version_keeps_tombstones_until_they_are_half_of_the_holds() {
+    let checkpoints = close_holds(1, false, false);
+
+    assert!(checkpoints[4].1 >= checkpoints[0].1 + 4 * 8_000 * 48, "{checkpoints:?}");
 }

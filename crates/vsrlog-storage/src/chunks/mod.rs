@@ -6,6 +6,7 @@
 //! and a read holds no lock during I/O.
 
 mod allocator;
+mod discard;
 mod index_files;
 mod table;
 
@@ -41,10 +42,6 @@ const MAX_WRITE_BLOCK_COUNT: usize = 64;
 /// The index files double in size, by at most this many pages at a time.
 const MAX_ADDED_PAGE_COUNT: usize = 64;
 
-/// Free blocks return to the file system once the chunks are this many growth steps below their peak. A
-/// state of steady size never pays for that, however much of it each checkpoint replaces.
-const DISCARD_STEP_COUNT: u64 = 16;
-
 /// The chunks that `retain_chunks` examines per acquisition of the lock, which reads also need.
 const RETAIN_BATCH_SIZE: usize = 1024;
 
@@ -78,6 +75,8 @@ struct Files {
     block_count: u64,
     /// The most blocks that `retain_chunks` has left in use since the last discard.
     peak_used_count: u64,
+    /// The free blocks that a full disk has left allocated since the last `retain_chunks`.
+    kept_free_count: Option<u64>,
 }
 
 /// The [`ChunkStore`] of a data directory. It creates its files when the first chunk is written.
@@ -134,7 +133,7 @@ impl DiskChunkStore {
         let has_all_copies = index.has_all_copies();
         let peak_used_count = block_count - table.count_free_blocks();
         table.lock_exclusive().quarantine_pages(&index.quarantined_pages);
-        let files = Files { index, block_count, peak_used_count }.into();
+        let files = Files { index, block_count, peak_used_count, kept_free_count: None }.into();
         Ok((Self { disk, space: None, growth_block_count: 0, files, table }, has_all_copies))
     }
 
@@ -222,27 +221,6 @@ impl DiskChunkStore {
         // Another thread may have written one of them since the last sync.
         index.save_changes(&*self.disk, &self.table)?;
         index.clear_quarantined_pages(&*self.disk, &self.table)
-    }
-
-    /// Otherwise a state that has shrunk, or has moved to the history, would keep its space for ever.
-    fn discard_surplus(&self) -> Result<(), StorageError> {
-        let mut files = self.lock_files();
-        let used_count = files.block_count - self.table.count_free_blocks();
-        self.record_state_size(used_count);
-        files.peak_used_count = files.peak_used_count.max(used_count);
-        if files.peak_used_count - used_count <= DISCARD_STEP_COUNT * self.growth_block_count {
-            return Ok(());
-        }
-        // Meanwhile a write finds no free blocks, and waits for `files`.
-        let free = std::mem::take(&mut self.table.lock_exclusive().allocator);
-        let result = free
-            .iter_ranges()
-            .try_for_each(|range| self.disk.discard_blocks(CHUNK_FILE_NAME, range));
-        free.iter_ranges()
-            .for_each(|range| self.table.lock_exclusive().allocator.free_blocks(range));
-        result.map_err(StorageError::from_io("discard blocks of", CHUNK_FILE_NAME))?;
-        files.peak_used_count = used_count;
-        Ok(())
     }
 
     fn write_content(&self, id: ChunkId, bytes: &[u8], start: u64) -> Result<(), StorageError> {
@@ -337,7 +315,18 @@ impl ChunkStore for DiskChunkStore {
             }
             Err(error)
         })?;
-        let result = self.write_content(id, bytes, reservation.blocks.start);
+        let result = loop {
+            // The reserved blocks may have been discarded while other free blocks still have space.
+            match self.write_content(id, bytes, reservation.blocks.start) {
+                Err(error) if error.is_retryable() => {
+                    match self.discard_free_blocks(count_chunk_blocks(id)) {
+                        Ok(true) => {}
+                        result => break result.and(Err(error)),
+                    }
+                }
+                result => break result,
+            }
+        };
         match result {
             Ok(()) => self.table.lock_exclusive().insert_chunk(id, reservation),
             Err(_) => self.table.lock_exclusive().cancel_reservation(reservation),

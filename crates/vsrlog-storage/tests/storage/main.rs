@@ -1,6 +1,7 @@
 //! Tests of vsrlog-storage through its public API.
 
 mod chunk_model;
+mod chunk_space;
 mod chunks;
 mod crash;
 mod damage;

@@ -3,6 +3,7 @@
 //! `apply` keeps the latest version of each changed row in a log. A snapshot turns that into one sorted run for each group,
 //! which it sometimes merges with the group's latest runs. The last version of a key counts.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use vsrlog::{Bytes, Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
@@ -88,8 +89,50 @@ impl<R: StoredRow> ChangeLog<R> {
         whole_groups: &[usize],
         mut keep_rows: impl FnMut(usize, Vec<R>),
     ) -> Result<(), CheckpointError> {
-        let mut groups: BTreeMap<_, _> =
-            whole_groups.iter().map(|&index| (index, Vec::new())).collect();
+        for (index, changes) in self.group_changes(whole_groups.iter().copied()) {
+            let (group, rows) = (R::get_group(index), list_last_versions(changes));
+            if whole_groups.contains(&index) {
+                keep_rows(index, write_run(writer, group, 0, rows)?);
+            } else {
+                add_run(writer, group, rows)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::write_runs`], but merges whole groups, the largest first, until all `group_count` groups store
+    /// at most `max_version_count` versions, tombstones included.
+    pub(super) fn write_bounded_runs(
+        &self,
+        writer: &mut CheckpointWriter<'_>,
+        group_count: usize,
+        max_version_count: usize,
+    ) -> Result<(), CheckpointError> {
+        let mut groups = Vec::new();
+        for (index, changes) in self.group_changes(0..group_count) {
+            let size: usize =
+                R::get_group(index).list_run_sizes(writer.get_previous()).iter().sum();
+            groups.push((size / size_of::<R>() + changes.len(), index, changes));
+        }
+        groups.sort_by_key(|&(version_count, ..)| Reverse(version_count));
+        let mut total_count: usize = groups.iter().map(|(version_count, ..)| version_count).sum();
+        for (version_count, index, changes) in groups {
+            let (group, rows) = (R::get_group(index), list_last_versions(changes));
+            if total_count > max_version_count {
+                total_count -= version_count - write_run(writer, group, 0, rows)?.len();
+            } else {
+                add_run(writer, group, rows)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the changes of each group that has any, and of each of `required_groups`.
+    fn group_changes(
+        &self,
+        required_groups: impl Iterator<Item = usize>,
+    ) -> BTreeMap<usize, Vec<Change<'_, R>>> {
+        let mut groups: BTreeMap<_, _> = required_groups.map(|index| (index, Vec::new())).collect();
         for (version, was_absent) in self.blocks.iter().flatten() {
             let row = version.get();
             if !(*was_absent && row.is_tombstone()) {
@@ -97,21 +140,32 @@ impl<R: StoredRow> ChangeLog<R> {
                 changes.push((row.get_key(), *was_absent, version));
             }
         }
-        for (index, mut changes) in groups {
-            changes.sort_unstable_by_key(|&(key, was_absent, _)| (key, was_absent));
-            let versions = changes.chunk_by(|first, second| first.0 == second.0);
-            let rows = versions.map(|versions| versions[versions.len() - 1].2.get());
-            let (rows, is_whole) = (Vec::from_iter(rows), whole_groups.contains(&index));
-            if is_whole {
-                keep_rows(index, write_run(writer, R::get_group(index), 0, rows)?);
-            } else if !rows.is_empty() {
-                let sizes = R::get_group(index).list_run_sizes(writer.get_previous());
-                let run = select_first_merged_run(&sizes, size_of_val(&*rows), usize::MAX);
-                write_run(writer, R::get_group(index), run, rows)?;
-            }
-        }
-        Ok(())
+        groups
     }
+}
+
+/// A key, whether it was absent before, and its new version.
+type Change<'a, R> = (u128, bool, &'a Unalign<R>);
+
+/// Returns the last version of each key of `changes`, ordered by key.
+fn list_last_versions<R: StoredRow>(mut changes: Vec<Change<'_, R>>) -> Vec<R> {
+    changes.sort_unstable_by_key(|&(key, was_absent, _)| (key, was_absent));
+    let versions = changes.chunk_by(|first, second| first.0 == second.0);
+    versions.map(|versions| versions[versions.len() - 1].2.get()).collect()
+}
+
+/// Adds `rows` to `group`, merged with those of its latest runs that are small enough.
+fn add_run<R: StoredRow>(
+    writer: &mut CheckpointWriter<'_>,
+    group: Group,
+    rows: Vec<R>,
+) -> Result<(), CheckpointError> {
+    if !rows.is_empty() {
+        let sizes = group.list_run_sizes(writer.get_previous());
+        let run = select_first_merged_run(&sizes, size_of_val(&*rows), usize::MAX);
+        write_run(writer, group, run, rows)?;
+    }
+    Ok(())
 }
 
 /// Replaces `run` and all later runs with their merger with `new_rows`, and returns that.

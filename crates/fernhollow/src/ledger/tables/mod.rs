@@ -19,7 +19,12 @@ pub(super) use self::holds::{HoldTable, OpenHold};
 pub(super) use self::references::MAX_REFERENCE_COUNT;
 use self::references::{ReferenceSnapshot, ReferenceTable};
 use super::checkpoint::GROUP_ACCOUNTS;
+use crate::formats::SECOND_VERSION;
 use crate::records::{TableLimits, TableUsage};
+
+/// A checkpoint stores at most one obsolete version for this many open holds. A closed hold leaves two, so the
+/// closing of holds enlarges their table by at most a ninth.
+const HOLDS_PER_OBSOLETE_VERSION: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Tables {
@@ -29,6 +34,8 @@ pub(super) struct Tables {
     pub(super) expired_hold_count: u64,
     /// `None` until an operator sets them.
     pub(super) limits: Option<TableLimits>,
+    /// Whether [`HOLDS_PER_OBSOLETE_VERSION`] applies. Replicas of version 1 write their chunks without it.
+    has_bounded_hold_runs: bool,
 }
 
 /// The part of the tables that is in the checkpoint's value.
@@ -38,6 +45,8 @@ pub(super) struct TableHeader {
     reference_numbers: Range<u64>,
     /// The fields of [`TableLimits`].
     limits: Option<[u64; 3]>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_bounded_hold_runs: bool,
 }
 
 impl TableHeader {
@@ -50,6 +59,7 @@ pub(super) struct TableSnapshot {
     pub(super) header: TableHeader,
     statuses: ChangeLog<AccountStatus>,
     holds: ChangeLog<OpenHold>,
+    hold_count: usize,
     references: ReferenceSnapshot,
 }
 
@@ -75,6 +85,13 @@ impl Tables {
         self.references.expire_references(context.running_time, age_s, item_count);
     }
 
+    /// Selects how checkpoints merge the runs of holds, before an op that may close one.
+    #[inline]
+    pub(super) fn select_hold_merges(&mut self, context: &ApplyContext) {
+        self.has_bounded_hold_runs |=
+            context.version >= SECOND_VERSION && self.holds.count_holds() > 0;
+    }
+
     pub(super) fn find_next_deadline(&self) -> Option<Deadline> {
         let cleanup = self.references.find_cleanup_deadline(self.get_limits().reference_age_s);
         self.holds.find_next_deadline().into_iter().chain(cleanup).min()
@@ -86,11 +103,13 @@ impl Tables {
             expired_hold_count: self.expired_hold_count,
             reference_numbers: self.references.get_numbers(),
             limits: self.limits.map(|limits| zerocopy::transmute!(limits)),
+            has_bounded_hold_runs: self.has_bounded_hold_runs,
         };
         TableSnapshot {
             header,
             statuses: self.statuses.take_changes(),
             holds: self.holds.take_changes(),
+            hold_count: self.holds.count_holds() as usize,
             references: self.references.capture_changes(),
         }
     }
@@ -104,6 +123,7 @@ impl Tables {
             references: ReferenceTable::read_from(checkpoint, header.reference_numbers)?,
             expired_hold_count: header.expired_hold_count,
             limits: header.limits.map(|limits| zerocopy::transmute!(limits)),
+            has_bounded_hold_runs: header.has_bounded_hold_runs,
             ..Self::default()
         };
         for group in 0..account_count.div_ceil(GROUP_ACCOUNTS) {
@@ -126,7 +146,12 @@ impl TableSnapshot {
         keep_statuses: impl FnMut(usize, Vec<AccountStatus>),
     ) -> Result<(), CheckpointError> {
         self.statuses.write_runs(writer, copied_groups, keep_statuses)?;
-        self.holds.write_runs(writer, &[], |_, _| {})?;
+        if self.header.has_bounded_hold_runs {
+            let max_version_count = self.hold_count + self.hold_count / HOLDS_PER_OBSOLETE_VERSION;
+            self.holds.write_bounded_runs(writer, holds::GROUP_COUNT, max_version_count)?;
+        } else {
+            self.holds.write_runs(writer, &[], |_, _| {})?;
+        }
         self.references.write_chunks(writer)
     }
 }
