@@ -5,6 +5,7 @@ use std::time::Duration;
 use fernhollow::TransferResult::{Exists, IdOutOfWindow, Ok};
 use fernhollow::wire::history::DeletionRequest;
 use fernhollow::{Transfer, TransferResult};
+use vsrlog::chunks::ChunkId;
 use vsrlog::{ApplyContext, StateMachine, Timestamp};
 
 use crate::fixture::{DAY_MS, START_MS, TestLedger, build_account, build_transfer};
@@ -310,8 +311,9 @@ fn repetition_of_an_archived_id_reads_no_released_segment() {
 
 /// Creates holds, and closes them in ten steps, each with a deletion of all history and a checkpoint. Returns the
 /// root and the stored size of each checkpoint, beginning with the one that has all holds.
-fn close_holds(version: u32, is_voided: bool, is_restored: bool) -> Vec<(vsrlog::ChunkId, usize)> {
-    let mut ledger = TestLedger { version, ..TestLedger::new() };
+fn close_holds(version: u32, is_voided: bool, is_restored: bool) -> Vec<(ChunkId, usize)> {
+    let mut ledger = TestLedger::new();
+    ledger.version = version;
     let batches = Vec::from_iter((1..=10).map(|timeout_s| {
         let build_hold = |index: u128| Transfer {
             flags: Transfer::PENDING,
