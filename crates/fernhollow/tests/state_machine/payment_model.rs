@@ -41,6 +41,11 @@ pub(crate) struct Model {
 impl Model {
     /// Returns the model after `step_count` random steps.
     pub(crate) fn generate(seed: u64, step_count: usize) -> Self {
+        Self::generate_with_upgrade(seed, step_count, None)
+    }
+
+    /// Like [`Self::generate`], with version 2 of the ledger from the step with `upgrade_index` on.
+    fn generate_with_upgrade(seed: u64, step_count: usize, upgrade_index: Option<usize>) -> Self {
         let limits = LedgerLimits::default();
         let mut model = Self {
             replicas: [10_000, 0]
@@ -54,6 +59,9 @@ impl Model {
             seen_codes: Default::default(),
         };
         for index in 0..step_count {
+            if upgrade_index == Some(index) {
+                model.replicas.iter_mut().for_each(|replica| replica.version = 2);
+            }
             match if index < 3 { 0 } else { model.rng.random_range(0..20) } {
                 0 => model.create_accounts(),
                 1..3 => model.update_accounts(),
@@ -421,4 +429,11 @@ fn results_state_and_history_match_the_reference_ledger() {
         Vec::from_iter(unseen),
         [TransferResult::Overflow, TransferResult::IdHistoryDeleted, TransferResult::IdReserved]
     );
+}
+
+#[test]
+fn second_version_matches_the_reference_ledger_after_an_upgrade() {
+    for seed in 0..6 {
+        Model::generate_with_upgrade(seed, 200, Some(20 * seed as usize)).check_history();
+    }
 }
