@@ -489,7 +489,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | store-6 | other | `damage_found_by_backup_is_not_reported` | [Fixed](bugs/store-6-damage-found-by-backup-is-not-reported.md) |
 | store-7 | loss | `store_removes_chunks_of_wrapper` | [Fixed](bugs/store-7-store-removes-chunks-of-wrapper.md) |
 | stress-1 | hang | `expired_holds_exceed_memory_limit` | Fixed |
-| stress-2 | hang | `overdue_holds_keep_disk_full` | Open |
+| stress-2 | hang | `overdue_holds_keep_disk_full` | [Fixed](bugs/stress-2-overdue-holds-keep-disk-full.md) |
 | writer-1 | loss | `restore_drops_conditional_append` | [Fixed](bugs/writer-1-restore-drops-conditional-append.md) |
 | writer-3 | wrong | `read_reports_lost_position_as_trimmed` | [Fixed](bugs/writer-3-lost-position-reported-as-trimmed.md) |
 | writer-4 | other | `read_of_large_batch_fails` | [Fixed](bugs/writer-4-read-of-large-batch-fails.md) |
