@@ -6,4 +6,4 @@
 - **Fix:** A comment in the certificate file names the address, the epoch and the cluster of its issue. No member can have had the key while that epoch lasts,
   so only then are the files of an id that is no member kept.
 - **Test:** `entry_that_is_no_member_gets_a_new_key`, `reused_id_gets_a_new_key_once`, and the reproduction `break2-keys-3`.
-- **Cost:** With `authority.key`, files that were issued in advance are renamed and replaced too. Copies of them stay valid.
+- **Cost:** With `authority.key`, files that were issued in advance are renamed and replaced too. That was break3-keys-2.

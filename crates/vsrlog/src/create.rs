@@ -194,7 +194,8 @@ fn write_certificates(config: &Config, directory: &Path) -> Result<(), CreateErr
     let operator = authority.issue_certificate(&Identity::Operator("default".to_owned()))?;
     operator.save(&config.operator_certificate, &config.operator_key)?;
     for (replica, replica_config) in config.iter_replica_ids().zip(&config.replicas) {
-        let issued = authority.issue_certificate(&Identity::Replica(replica))?;
+        let mut issued = authority.issue_certificate(&Identity::Replica(replica))?;
+        issued.certificate_pem += &format!("{}an initial member\n", Config::ORIGIN_COMMENT_PREFIX);
         issued.save(&replica_config.certificate, &replica_config.key)?;
     }
     sync_directory(directory)

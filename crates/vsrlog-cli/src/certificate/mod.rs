@@ -169,7 +169,16 @@ fn renew_certificates(arguments: RenewArguments) -> anyhow::Result<()> {
             path.display()
         );
         // A certificate and its key can be in one file.
-        Ok(authority.renew_certificate(path)? + &Certificate::load_other_sections(path)?)
+        let mut content =
+            authority.renew_certificate(path)? + &Certificate::load_other_sections(path)?;
+        let bytes =
+            std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        for line in String::from_utf8_lossy(&bytes).lines() {
+            if line.starts_with(Config::ORIGIN_COMMENT_PREFIX) {
+                content.extend([line, "\n"]);
+            }
+        }
+        Ok(content)
     };
     let contents = paths.iter().map(renew).collect::<Result<Vec<_>, _>>()?;
     let members = rotation::check_authority_is_trusted(&config, &authority, &arguments.probe)?;

@@ -1,5 +1,6 @@
 //! Prepares the configuration and the certificate of a replica that is added to a running cluster.
 
+use std::io::Write;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 use std::{fs, io};
@@ -29,6 +30,10 @@ impl ReplicaLocation {
 }
 
 impl Config {
+    /// Starts the line of a certificate file that says for which member it was issued. A renewal keeps that line.
+    #[doc(hidden)]
+    pub const ORIGIN_COMMENT_PREFIX: &str = "# Issued for ";
+
     /// Adds an entry for a replica at `location`, issues its certificate unless one exists, and returns
     /// its id. New paths are below `directory`. The caller saves the configuration and calls
     /// [`Client::add_standby`](crate::Client::add_standby).
@@ -36,7 +41,8 @@ impl Config {
     /// An entry with that address is reused, so the call can be repeated. Otherwise the id is a new
     /// one, or, after 15 replicas, the lowest one that `membership` has freed. Existing files of an id that is no member
     /// may be those of a removed replica, whose key is revoked. If the authority's key is on this machine, they are
-    /// therefore replaced, unless this method has issued them for the same address, epoch and authority.
+    /// therefore replaced, unless this method has issued them for the same address, epoch and authority. Files that
+    /// were issued in advance, for an id without an entry, are kept.
     pub fn add_replica(
         &mut self,
         location: ReplicaLocation,
@@ -75,13 +81,18 @@ impl Config {
         let is_issued = fs::metadata(certificate).is_ok_and(|metadata| metadata.len() > 0);
         // No replica has had the key as a member while the epoch is the one of its issue.
         let origin_comment = format!(
-            "# Issued for {} in epoch {} of cluster {}\n",
+            "{}{} in epoch {} of cluster {}\n",
+            Self::ORIGIN_COMMENT_PREFIX,
             config.replicas[index].address,
             membership.get_epoch(),
             config.cluster_id
         );
+        let has_entry = self.replicas.get(index).is_some_and(|entry| !entry.address.is_empty());
+        let text = fs::read_to_string(certificate).ok();
+        let is_issued_in_advance = !has_entry
+            && text.as_ref().is_some_and(|text| !text.contains(Self::ORIGIN_COMMENT_PREFIX));
         let is_unused =
-            fs::read_to_string(certificate).is_ok_and(|text| text.ends_with(&origin_comment));
+            is_issued_in_advance || text.is_some_and(|text| text.ends_with(&origin_comment));
         let can_replace_key = owns_key && config.authority_key.exists();
         if !is_issued || can_replace_key && (!is_unused || config.has_old_authority(certificate)?) {
             let mut issued =
@@ -93,6 +104,16 @@ impl Config {
                 retire_file(key)?;
             }
             issued.save(certificate, key)?;
+        } else if can_replace_key && is_issued_in_advance {
+            // The file is valid without the comment, so a read-only one does not prevent the addition.
+            let result = (fs::File::options().append(true).open(certificate))
+                .and_then(|mut file| file.write_all(format!("\n{origin_comment}").as_bytes()));
+            if let Err(error) = result {
+                tracing::warn!(
+                    "cannot append to {}, so a repetition replaces its key: {error}",
+                    certificate.display()
+                );
+            }
         }
         *self = config;
         Ok(id)

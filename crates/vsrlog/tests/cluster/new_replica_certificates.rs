@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use vsrlog::certificates::{CertificateAuthority, Credentials};
+use vsrlog::certificates::{CertificateAuthority, Credentials, Identity};
 use vsrlog::testing::TestCluster;
 use vsrlog::{Config, ReplicaConfig, ReplicaId, ReplicaLocation};
 
@@ -70,6 +70,32 @@ async fn entry_that_is_no_member_gets_a_new_key() {
         assert!(key != removed_key, "the new replica has the removed replica's key");
         removed_key = key;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_that_was_issued_in_advance_is_kept_until_its_removal() {
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let mut config = cluster.get_config().clone();
+    let [certificate_path, key_path] = ["replica-1.pem", "replica-1.key"]
+        .map(|name| config.authority_certificate.with_file_name(name));
+    let authority =
+        CertificateAuthority::load(&config.authority_certificate, &config.authority_key).unwrap();
+    let issued = authority.issue_certificate(&Identity::Replica(ReplicaId(1))).unwrap();
+    issued.save(&certificate_path, &key_path).unwrap();
+    let issued_key = fs::read(&key_path).unwrap();
+    for _ in 0..2 {
+        let (replica, key) = add_replica(&cluster, &mut config, 1);
+        assert_eq!(replica.key, key_path);
+        assert!(key == issued_key, "the key was replaced");
+    }
+
+    let operator = cluster.connect_operator().await.unwrap().with_history_loss_allowed();
+    let address = &config.replicas[1].address;
+    operator.add_standby(ReplicaId(1), Some(address), 0).await.unwrap();
+    let membership = operator.remove_standby(ReplicaId(1)).await.unwrap();
+    let (mut config, location) = (cluster.get_config().clone(), ReplicaLocation::new(address, 0));
+    config.add_replica(location, &membership, cluster.get_directory()).unwrap();
+    assert!(fs::read(&key_path).unwrap() != issued_key, "the revoked key was kept");
 }
 
 #[test]
