@@ -9,4 +9,4 @@
 - **Test:** `directory_of_a_removed_replica_does_not_count_for_the_member_with_its_id`, and the reproduction `operator2-5`.
 - **Cost:** None.
 - **Limit:** If the address and the zone were reused too, and no log retains the removal, the directory equals that of a member which was down meanwhile.
-  It is then an old copy of that machine's directory, which the manual excludes.
+  See break3-keys-1.

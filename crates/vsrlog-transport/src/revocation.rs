@@ -91,17 +91,29 @@ impl ReplicaKeys {
     pub fn reinstate_members(&self, membership: &Membership) {
         let mut table = self.lock_table();
         for replica in membership.iter_replicas() {
-            let last_record = (table.records.iter())
-                .filter(|&(&(id, _), _)| id == replica)
-                .max_by_key(|(_, record)| record.member_epoch);
-            if let Some((&key, record)) = last_record
-                && record
-                    .find_revocation_epoch()
-                    .is_some_and(|epoch| epoch < membership.get_epoch())
-            {
+            let records = table.records.iter().filter(|&(&(id, _), _)| id == replica);
+            let last_epoch = records.clone().map(|(_, record)| record.member_epoch).max();
+            // The records do not say which of the keys of one epoch has replaced the others.
+            let last_keys: Vec<_> = records
+                .filter(|(_, record)| {
+                    Some(record.member_epoch) == last_epoch
+                        && record
+                            .find_revocation_epoch()
+                            .is_some_and(|epoch| epoch < membership.get_epoch())
+                })
+                .map(|(&key, _)| key)
+                .collect();
+            for key in last_keys {
                 self.merge_record(&mut table, key, membership.get_epoch(), Epoch(0));
             }
         }
+    }
+
+    /// Returns whether the id `replica` is known to have been no member in an epoch after `start` and before `end`.
+    pub fn has_removal_between(&self, replica: ReplicaId, start: Epoch, end: Epoch) -> bool {
+        self.lock_table().records.iter().any(|(&(id, _), record)| {
+            id == replica && start < record.removal_epoch && record.removal_epoch < end
+        })
     }
 
     /// Returns the records that have changed after `generation`, which is all of them for 0.
@@ -229,6 +241,21 @@ mod tests {
         keys.merge_records(&records);
         keys.set_membership(&create_membership(2, &[0]));
         assert_eq!(keys.check_key(REMOVED_ID, key), Ok(()));
+    }
+
+    #[test]
+    fn all_keys_of_the_last_epoch_are_reinstated() {
+        let keys = ReplicaKeys::default();
+        let fingerprints = [(); 3].map(|()| {
+            let (key, records) = create_records(REMOVED_ID, &create_membership(0, &[0, 1]));
+            keys.merge_records(&records);
+            key
+        });
+        let is_admitted = |key| keys.check_key(REMOVED_ID, key).is_ok();
+        keys.set_membership(&create_membership(1, &[0]));
+        assert_eq!(fingerprints.map(is_admitted), [false; 3]);
+        keys.reinstate_members(&create_membership(2, &[0, 1]));
+        assert_eq!(fingerprints.map(is_admitted), [true; 3]);
     }
 
     #[test]

@@ -20,6 +20,7 @@ use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_core::verdict::Verdict;
 use vsrlog_storage::{DirectoryMetadata, StorageError};
+use vsrlog_transport::ReplicaKeys;
 
 use super::confirmation::select_confirmed_checkpoints;
 use super::earlier_log::{EarlierLog, find_first_omitted_op};
@@ -37,6 +38,7 @@ use super::sources::{read_directories, require_archive_marker};
 use super::{BackupError, check_cluster, create_storage_error};
 use crate::log_reader::{refuse_restore, verify_checkpoint};
 use crate::objects::SegmentObjects;
+use crate::replica::key_file::read_key_records;
 use crate::storage::LogReader;
 use crate::{Config, ReplicaLocation, read_log};
 
@@ -174,12 +176,14 @@ impl Survivors {
         let membership = latest.expect("a directory was selected").0.clone();
         let known_memberships =
             memberships.iter().map(|(other, _)| other).chain(&proposed_memberships);
+        let keys = read_keys(config, data_directories);
         for (source, (own_membership, _)) in source_directories.iter_mut().zip(&memberships) {
             source.is_complete &= !is_id_reused(
                 source.replica,
                 own_membership,
                 &membership,
                 known_memberships.clone(),
+                keys.as_ref(),
             );
         }
         proposed_memberships.retain(|other| other.get_epoch() > membership.get_epoch());
@@ -491,23 +495,40 @@ impl Survivors {
     }
 }
 
+/// Merges the key records of `data_directories`. Returns `None` if a file is unreadable.
+fn read_keys(config: &Config, data_directories: &[PathBuf]) -> Option<ReplicaKeys> {
+    let keys = ReplicaKeys::default();
+    for path in data_directories {
+        let records = read_key_records(path, config.cluster_id).inspect_err(|error| {
+            tracing::warn!(
+                "cannot read the key records of {}, so a directory that has missed changes of the membership does not count: {error}",
+                path.display()
+            );
+        });
+        keys.merge_records(&records.ok()?);
+    }
+    Some(keys)
+}
+
 /// Returns whether the member `id` of `latest` is known to be another replica than that of the earlier membership `own`.
+/// `keys` outlast the log's record of a removal. If they are unreadable, any epoch between the two may be a removal.
 fn is_id_reused<'a>(
     id: ReplicaId,
     own: &Membership,
     latest: &Membership,
     mut known_memberships: impl Iterator<Item = &'a Membership>,
+    keys: Option<&ReplicaKeys>,
 ) -> bool {
     let (Some(own_member), Some(member)) = (own.find_member(id), latest.find_member(id)) else {
         return false;
     };
+    let (start, end) = (own.get_epoch(), latest.get_epoch());
     // No change of the membership edits the zone or the address of a member.
     (own_member.zone, &own_member.address) != (member.zone, &member.address)
         || known_memberships.any(|other| {
-            own.get_epoch() < other.get_epoch()
-                && other.get_epoch() < latest.get_epoch()
-                && !other.contains(id)
+            start < other.get_epoch() && other.get_epoch() < end && !other.contains(id)
         })
+        || keys.map_or(end.0 - start.0 > 1, |keys| keys.has_removal_between(id, start, end))
 }
 
 fn list_sources<'a>(

@@ -2,7 +2,7 @@
 //!
 //! Peers have the same records, so a file that cannot be read or written stops no replica.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -31,9 +31,8 @@ impl KeyFile {
         let keys = Arc::new(ReplicaKeys::default());
         let directory = &config.replicas[replica.to_index()].data_directory;
         let path = directory.join(FILE_NAME);
-        match fs::read(&path).and_then(|bytes| decode_file(&bytes, config.cluster_id)) {
+        match read_key_records(directory, config.cluster_id) {
             Ok(records) => keys.merge_records(&records),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => tracing::warn!(
                 replica = replica.0,
                 "cannot read {}, so the keys of removed replicas are copied from a peer: {error}",
@@ -79,6 +78,14 @@ impl KeyFile {
                 }
             }
         }
+    }
+}
+
+/// Returns the records of the data directory `directory`, which are empty if it has no file.
+pub(crate) fn read_key_records(directory: &Path, cluster_id: ClusterId) -> io::Result<Vec<u8>> {
+    match fs::read(directory.join(FILE_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        result => decode_file(&result?, cluster_id),
     }
 }
 
