@@ -37,6 +37,26 @@ impl ObjectStorage {
         self.change_directory(prefix, exclude_other_users)
     }
 
+    /// Lets every user who may enter its directory read the object `name`, whatever the umask of this process is.
+    pub(crate) fn allow_reads(&self, name: &str) -> Result<(), ObjectError> {
+        self.change_directory(name, |path| {
+            // The owner of the directory may have replaced the file with a link.
+            let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+            let file = rustix::fs::open(path, flags, Mode::empty())?;
+            let status = rustix::fs::fstat(&file)?;
+            let mode = Mode::from_raw_mode(status.st_mode);
+            let readable_mode = mode | Mode::RGRP | Mode::ROTH;
+            if mode == readable_mode || status.st_nlink > 1 {
+                return Ok(());
+            }
+            match rustix::fs::fchmod(&file, readable_mode) {
+                // The file system has no modes.
+                Err(Errno::PERM | Errno::INVAL | Errno::NOTSUP | Errno::NOSYS) => Ok(()),
+                result => Ok(result?),
+            }
+        })
+    }
+
     /// Gives the directory `prefix` and its content, if this user has created them, the owner and the group of the
     /// directory `template_prefix`, or else of the location. A command may run as another user than the replicas.
     pub(crate) fn assign_owner(

@@ -75,7 +75,10 @@ impl SegmentObjects {
     /// Writes the marker. An existing directory keeps its owner and its group, on which the replicas may depend.
     pub(crate) fn write_marker(&self) -> Result<(), ObjectError> {
         match self.storage.has_prefix_directory(&self.prefix)? {
-            true => self.write_private_marker(),
+            true => {
+                self.write_private_marker()?;
+                self.storage.allow_reads(&self.get_marker_name())
+            }
             false => self.write_marker_like("."),
         }
     }
