@@ -14,7 +14,7 @@ use vsrlog::{
 
 use crate::fixture::{
     RequestCounter, assert_count, commit_requests, compute_checksums, create_client_options,
-    create_directory, read_requests, wait_for_error, wait_until,
+    create_directory, create_without_idle_checkpoints, read_requests, wait_for_error, wait_until,
 };
 
 const FIRST: ReplicaId = ReplicaId(0);
@@ -145,7 +145,7 @@ async fn state_machines_that_differ_only_in_name_share_no_directory_and_no_clien
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn unnamed_directory_gets_a_name_only_from_a_state_machine_that_can_read_it() {
     for checkpoint_interval_bytes in [1 << 30, 1_000] {
-        let mut cluster = TestCluster::create(1, Sum::<1>::default).unwrap();
+        let mut cluster = create_without_idle_checkpoints(1, Sum::<1>::default);
         cluster.get_config_mut().protocol.checkpoint_interval_bytes = checkpoint_interval_bytes;
         cluster.start_stopped_replicas().unwrap();
         let client = TypedClient::<Sum<1>>::new(cluster.connect_client().await.unwrap());
@@ -159,6 +159,9 @@ async fn unnamed_directory_gets_a_name_only_from_a_state_machine_that_can_read_i
             !has_checkpoint || cluster.get_replica(FIRST).get_status().checkpoint.head.op.0 > 0
         })
         .await;
+        if !has_checkpoint {
+            assert_eq!(cluster.get_replica(FIRST).get_status().checkpoint.head.op.0, 0);
+        }
         cluster.stop_all_replicas().unwrap();
         let directory = create_directory();
         let config = restore_without_name(&cluster, directory.path());
