@@ -3,7 +3,6 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** Its repetition booked nothing, and fenced a running import with the same name.
 - **Cause:** Any other file took over, so that a running import of transfers cannot pay rows that were edited. Files of balances are independent.
-- **Fix:** A repeated file whose balances are all decided fences nothing. One with a balance of zero still does, because the running import may have another
-  balance for that account.
-- **Test:** The reproduction `break2-clients-3`.
-- **Cost:** None.
+- **Fix:** None. Two attempts let a finished file fence nothing, and both were undone. The first failed the control of clients3x-3, and the second caused break3-clients-4.
+  An attempt does not record its accounts, so another file cannot be told from an edit of this one. Stopping is safe, and the stopped import can be repeated.
+- **Test:** The reproductions `break2-clients-3` and `break3-clients-5`, which are expected to fail.

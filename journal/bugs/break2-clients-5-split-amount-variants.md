@@ -5,4 +5,4 @@
 - **Cause:** The check had a grammar of its own, with fewer signs and spaces than the parser.
 - **Fix:** That grammar is deleted. The check joins the two cells, and gives them to the parser.
 - **Test:** `split_amount_and_stray_quotes_are_refused`, and the reproduction `break2-clients-5`.
-- **Cost:** A file with whole amounts under `--decimals 2` is refused if all numbers in the next column can be their decimals, such as 7000 and 7100.
+- **Cost:** See break3-clients-3 and -6.

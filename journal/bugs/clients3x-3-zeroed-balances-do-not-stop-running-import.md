@@ -3,7 +3,6 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** The suspended command later booked the earlier values.
 - **Cause:** The hash of a file of balances covered only its accounts, so the corrected file counted as the same one.
-- **Fix:** The hash covers all fields. Only the repetition of a finished file of balances, without a zero, fences no other file. That replaces the
-  first fix of break2-clients-3, under which a file without the unbooked rows fenced nothing.
+- **Fix:** The hash covers all fields.
 - **Test:** The reproduction `clients3x-3`, and its control.
 - **Cost:** None.

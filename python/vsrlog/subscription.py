@@ -15,6 +15,7 @@ from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from . import _native
 from .call import Call, Fetch
+from .errors import TrimmedError
 
 
 class Position(NamedTuple):
@@ -71,6 +72,7 @@ class AsyncSubscription(Generic[T]):
         self._position = (op, index if consumed_timestamp_ns is None else index + 1)
         self._last_item: _NativeStart = (op, index, consumed_timestamp_ns, False)
         self._awaited_op = 0
+        self._fallback_op = 0
         self._is_export = is_export
         self._convert_row = convert_row
         self._owner = owner
@@ -102,28 +104,41 @@ class AsyncSubscription(Generic[T]):
             with self._lock.acquire_guard("subscription"):
                 # A prefetched batch is ready at once, so a backlog would block the event loop.
                 await asyncio.sleep(0)
-                await self._start_fetch()
+                try:
+                    await self._start_fetch()
+                except TrimmedError:
+                    if not self._skip_passed_ops():
+                        raise
 
     def _start_fetch(self) -> Call[None]:
         if self._is_fetch_incomplete:
             # A source that has returned no batch keeps its progress, its replica and its timeout.
             if (op := self._source.find_awaited_op()) is not None:
-                self._awaited_op = op
+                self._awaited_op = max(self._awaited_op, op)
                 # An export's position passes no op without transfers, which a restore may discard.
                 if not self._is_export:
                     self._position = max(self._position, (op, 0))
             else:
                 self._source = self._subscribe(self._get_restart_arguments())
+                self._fallback_op = self._awaited_op
         self._is_fetch_incomplete = True
         return Fetch(self._source.fetch_batch(), self._store_rows, self._owner)
 
     def _get_restart_arguments(self) -> _NativeStart:
         op, _, timestamp_ns, _ = self._last_item
-        start = max(self._position, (self._awaited_op, 0))
-        # The ops that the source has passed since that item may be trimmed.
-        if timestamp_ns is None or start[0] > op + 1:
-            return (*start, None, False)
+        # The ops that the position has passed since that item may be trimmed.
+        if timestamp_ns is None or self._position[0] > op + 1:
+            return (*self._position, None, False)
         return self._last_item
+
+    def _skip_passed_ops(self) -> bool:
+        """Continue a restarted export at the op that it had reached, if that is a later one."""
+        if self._fallback_op <= self._position[0]:
+            return False
+        self._source = self._subscribe((self._fallback_op, 0, None, False))
+        self._fallback_op = 0
+        self._is_fetch_incomplete = False
+        return True
 
     def _store_rows(self, rows: list[Any]) -> None:
         op, index, timestamp_ns = rows[-1][:3]
@@ -172,4 +187,8 @@ class Subscription(Generic[T]):
     def _fill_buffer(self) -> None:
         while not self._inner._buffer:
             with self._inner._lock.acquire_guard("subscription"):
-                self._inner._start_fetch().wait()
+                try:
+                    self._inner._start_fetch().wait()
+                except TrimmedError:
+                    if not self._inner._skip_passed_ops():
+                        raise

@@ -6,6 +6,7 @@ import java.util.Queue;
 /**
  * Threads that complete futures, and so run the callers' callbacks. A callback can block on anything, which no pool
  * can detect, so this one adds a thread every {@link #STALL_TIMEOUT_MS} while a task has been queued for that long.
+ * Beyond {@link #MAX_ADVANCING_WORKER_COUNT} threads, it does so only while its queue does not advance at all.
  *
  * <p>It uses only monitors, because the locks and the executors of the JDK lose wakeups or threads if the heap is full.
  */
@@ -20,11 +21,14 @@ final class CallbackPool {
     private static final long STALL_TIMEOUT_MS = 10;
     private static final long IDLE_TIMEOUT_MS = 60_000;
     private static final int PARALLELISM = Runtime.getRuntime().availableProcessors();
+    /** More threads gain nothing for callbacks that compute or share a lock, and would grow with the calls in flight. */
+    private static final int MAX_ADVANCING_WORKER_COUNT = PARALLELISM + 256;
 
     /** Its monitor guards it and the counts. */
     private final Queue<QueuedTask> tasks = new LinkedList<>();
     private int workerCount;
     private int idleCount;
+    private long lastStartTimeNs = System.nanoTime();
     private final Object supervisorSignal = new Object();
     private boolean isSupervisorNeeded;
 
@@ -90,8 +94,9 @@ final class CallbackPool {
                     return;
                 }
                 hasAllCoreWorkers = workerCount >= PARALLELISM;
-                long queueTimeNs = System.nanoTime() - tasks.element().submitTimeNs();
-                if (!hasAllCoreWorkers || (idleCount == 0 && queueTimeNs >= STALL_TIMEOUT_MS * 1_000_000)) {
+                long waitStartNs = workerCount < MAX_ADVANCING_WORKER_COUNT ? tasks.element().submitTimeNs() : lastStartTimeNs;
+                boolean isStalled = idleCount == 0 && System.nanoTime() - waitStartNs >= STALL_TIMEOUT_MS * 1_000_000;
+                if (!hasAllCoreWorkers || isStalled) {
                     new Worker().start();
                     workerCount++;
                     idleCount++;
@@ -119,6 +124,7 @@ final class CallbackPool {
                 workerCount--;
                 return null;
             }
+            lastStartTimeNs = System.nanoTime();
             return tasks.remove().task();
         }
     }

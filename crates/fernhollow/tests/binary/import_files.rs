@@ -89,7 +89,7 @@ fn split_amount_and_stray_quotes_are_refused() {
                 "lines that resemble rows",
             ),
             (
-                "--decimals 2",
+                "--decimals 2 --decimal-mark ,",
                 "from,to,amount,memo\n1,2,7,rent\n1,2,1234,5600\n",
                 "1234,5600 may be",
             ),

@@ -220,23 +220,36 @@ impl<'a> DamageDetector<'a> {
         let unsigned_rest = rest.trim_end_matches(['-', '+', ')']);
         let (group, fraction) = unsigned_rest.split_once('.').unwrap_or((unsigned_rest, "0"));
         let is_number = is_digits(group.trim_start_matches('-')) && is_digits(fraction);
-        let (amount, joined_text) = (&record[index], format!("{},{rest}", &record[index]));
-        let is_joined_amount = |mark| {
-            parse_number(joined_text.trim_end_matches('+'), mark)
-                .is_some_and(|number| mark == '.' || number.fraction.len() <= self.options.decimals)
-        };
+        let (amount, DamageOptions { decimals, decimal_mark, .. }) = (&record[index], self.options);
+        let mut joined_texts = (record.iter().skip(index + 1))
+            .take_while(|cell| cell.starts_with(|character: char| character.is_ascii_digit()))
+            .scan(amount.to_owned(), |joined_text, cell| {
+                joined_text.extend([",", cell]);
+                Some(joined_text.clone())
+            });
+        let first_text = format!("{amount},{rest}");
+        let grouped_text = joined_texts
+            .find(|joined_text| parse_number(joined_text.trim_end_matches('+'), '.').is_some());
+        // Further zeros are decimals only if the file is known to have decimal commas.
+        let has_decimal_comma =
+            parse_number(first_text.trim_end_matches('+'), ',').is_some_and(|number| {
+                number.fraction.len() <= decimals
+                    && (decimal_mark == Some(',')
+                        || rest.bytes().filter(u8::is_ascii_digit).count() <= decimals)
+            });
         // As decimals, zeros would not change the amount, so they are evidence of neither reading.
-        if rest.bytes().all(|byte| byte == b'0') && !is_joined_amount('.') {
+        if grouped_text.is_none() && has_decimal_comma && rest.bytes().all(|byte| byte == b'0') {
             return;
         }
-        let may_continue = self.options.decimal_mark.is_none_or(|mark| !amount.contains(mark))
-            && ['.', ','].into_iter().any(is_joined_amount)
-            && text.contains(&joined_text);
+        let joined_text =
+            grouped_text.or(has_decimal_comma.then_some(first_text)).filter(|joined_text| {
+                decimal_mark.is_none_or(|mark| !amount.contains(mark)) && text.contains(joined_text)
+            });
         self.has_text |= !is_number;
         let shape = usize::from(rest.contains('.'));
-        self.has_other_number[shape] |= is_number && !may_continue;
-        if may_continue {
-            self.split_amounts[shape].get_or_insert((line, joined_text));
+        match joined_text {
+            Some(joined_text) => _ = self.split_amounts[shape].get_or_insert((line, joined_text)),
+            None => self.has_other_number[shape] |= is_number,
         }
     }
 

@@ -175,17 +175,10 @@ async fn take_over_import(
     // These states are not final. They keep a refused or finished file from fencing an import that is running.
     let (attempts, mut number) = markers.list_attempts(kind).await?;
     let (states, removed_legacy_keys) = read_states(client, &attempts, file).await?;
-    let has_same_rows = |attempt: &Attempt| {
-        attempt.file.is_some_and(|other| other.rows_hash == file.summary.rows_hash)
-    };
     // An attempt with another file may still pay rows that this one lacks, or another balance in place of a zero.
-    let has_other_rows =
-        attempts.last().is_some_and(|attempt| attempt.file.is_some() && !has_same_rows(attempt));
-    // Several files of balances can share a name, so the repetition of a finished one is no edit of the latest.
-    let is_finished_file = kind == ImportKind::Balances
-        && attempts.iter().any(has_same_rows)
-        && !states.contains(&RowState::Unpaid);
-    if list_pending_indexes(file, &states).is_empty() && (is_finished_file || !has_other_rows) {
+    let has_other_rows = (attempts.last().and_then(|attempt| attempt.file))
+        .is_some_and(|other| other.rows_hash != file.summary.rows_hash);
+    if list_pending_indexes(file, &states).is_empty() && !has_other_rows {
         return Ok((states, None));
     }
     let attempt = loop {
