@@ -18,9 +18,11 @@ from holds_support import (
 )
 
 TIMEOUT_S, OUTAGE_S = 40, 42
+ATTEMPT_COUNT = 10
 
 
-def main():
+def check_hold():
+    """Returns None if a view change has ended the outage, which also protects the hold."""
     import vsrlog
     from vsrlog.ledger import (
         PENDING,
@@ -59,15 +61,22 @@ def main():
         except vsrlog.Error:
             time.sleep(0.05)
     service_s = time.monotonic() - start_time - outage_s
-    if not IS_CONTROL and view != cluster.get_metric(0, "vsrlog_view"):
-        # A primary hands over if it is the last to get space. The post must succeed then too.
-        print("a view change has ended the outage")
+    has_view_changed = not IS_CONTROL and view != cluster.get_metric(0, "vsrlog_view")
+    cluster.kill_replicas()
     if service_s > TIMEOUT_S - 4:
         report_setup_error(f"the service time was {service_s:.1f} s")
     message = f"expected that a hold with timeout_s={TIMEOUT_S} can be posted after at most {service_s:.1f} s of service and {outage_s:.0f} s without any write; the post got {result.name}"
     if result != TransferResult.OK:
         report_failure(message)
-    return message
+    return None if has_view_changed else message
+
+
+def main():
+    # A primary hands over if it is the last to get space.
+    for _ in range(ATTEMPT_COUNT):
+        if message := check_hold():
+            return message
+    report_setup_error(f"a view change has ended each of {ATTEMPT_COUNT} outages")
 
 
 run_reproduction(main)

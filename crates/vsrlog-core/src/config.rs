@@ -138,8 +138,8 @@ pub struct ProtocolConfig {
     /// The result of [`StateMachine::has_verified_logic`](crate::state_machine::StateMachine::has_verified_logic).
     #[serde(skip)]
     pub has_verified_logic: bool,
-    /// Whether the time in which requests are refused for lack of space is running time, instead of an outage. A replica
-    /// sets it for the plain log, which has no timers, and whose retention by age must be able to free full disks.
+    /// Whether the time in which requests are refused for lack of space is running time, unless a timer is pending. A replica
+    /// sets it for the plain log, whose retention by age must be able to free full disks.
     #[serde(skip)]
     pub counts_time_with_full_disks: bool,
     /// Whether a replay is compared with the earlier results, and checkpoints are also taken at a shutdown and

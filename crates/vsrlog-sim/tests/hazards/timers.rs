@@ -193,14 +193,6 @@ fn free_disks(cluster: &Cluster) {
 }
 
 #[test]
-fn time_with_full_disks_does_not_count_toward_a_timer() {
-    assert_outage_extends_timer(|cluster, client, _| {
-        keep_disks_full(cluster, client);
-        free_disks(cluster);
-    });
-}
-
-#[test]
 fn deletion_on_full_disks_gets_the_current_time() {
     let (mut cluster, operator) = start_cluster(Some(DELAY));
     let client = cluster.add_client();

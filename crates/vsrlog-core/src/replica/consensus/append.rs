@@ -66,12 +66,14 @@ impl Replica {
         let can_step = batch.head.op < compute_last_allowed_op(&context, &self.state)
             && !admission.is_reconfiguring();
         let space = self.state.get_disk_space();
-        // A step for each refused request would use up the reserve.
+        // A step for each refused request, or for each round in which a deletion waits, would use up the reserve.
         if let Some((timestamp, mark_time)) = time_step
             && can_step
             && (space.find_space_refusal().is_none()
                 || space.has_space() && self.log_time.is_time_reset_due(&context)
-                || !space.is_log_full() && admission.has_next_deletion(self.request_rules))
+                || !space.is_log_full()
+                    && !self.log_time.is_last_step(batch.head.op)
+                    && admission.has_next_deletion(self.request_rules))
         {
             if let Some(mark_time) = mark_time
                 && let Some(content) =

@@ -99,6 +99,8 @@ pub(in crate::replica) struct LogTime {
     sampled_at: Instant,
     /// The running time at which this replica created its last entry.
     stamped_at: Instant,
+    /// The op of the last `TimeStep` that this replica has appended.
+    last_step_op: Option<OpNumber>,
     service_time: ServiceTime,
     /// The clocks at the last call of [`LogTime::compute_timestamp`].
     last_sample: MonotonicSample,
@@ -271,7 +273,8 @@ impl LogTime {
         {
             Some(StallCause::Replay)
         } else if state.get_disk_space().find_space_refusal().is_some()
-            && !context.config.counts_time_with_full_disks
+            && (!context.config.counts_time_with_full_disks
+                || state.get_apply_feed().find_pending_timer().is_some())
         {
             Some(StallCause::NoSpace)
         } else {
@@ -367,9 +370,14 @@ impl LogTime {
         op: OpNumber,
     ) {
         actions.push_back(Action::Trace(TraceEvent::SteppedLogTime));
+        self.last_step_op = Some(op);
         if self.is_time_reset_due(context) {
             self.reset = Some((context.consensus.get_view(), Reset::Appended(op)));
         }
+    }
+
+    pub(in crate::replica) fn is_last_step(&self, op: OpNumber) -> bool {
+        self.last_step_op == Some(op)
     }
 
     fn find_reset(&self, context: &StepContext) -> Option<Reset> {
