@@ -3,6 +3,7 @@
 - **Found by:** a model that read the journal, as a part of [J16](J16-differing-typed-states-have-one-digest.md).
 - **Symptom:** A correct service replied with a `HashSet` that `into` serializes as a list. All three replicas refused clients.
 - **Cause:** The digest of a reply covered the order of every list. Only that of a state ignored a list whose rotation leaves the value equal.
+- **State:** Open. The following fix was undone, because it caused break3-replay-5 to -7, and missed break3-replay-4.
 - **Fix:** A reply gets the digest of a state if it has such a list, and two decodings of its bytes differ in order. Replicas of release 0.2.0 already disagreed on those
   replies, and all others keep their digest, so a rolling upgrade is not affected.
 - **Test:** `replies_with_a_listed_hash_set_have_one_digest` and `reply_without_a_random_order_keeps_the_digest_of_the_previous_release` in `value/list_order.rs`, and the reproduction.

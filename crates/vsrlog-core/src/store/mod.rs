@@ -54,7 +54,7 @@ use crate::typed::{
     TypedInterface, check_request_version, decode_input, decode_new_input, find_reply_value,
     process_input, process_request,
 };
-use crate::value::compute_reply_digest;
+use crate::value::compute_message_digest;
 
 /// The changes of three checkpoints are in memory at once, and so are the pages that the store rewrites. With these
 /// estimates, the default interval of 256 MiB holds up to 32,000 requests or 16 MiB. A replay spans up to three intervals.
@@ -226,7 +226,7 @@ impl<A: StoredStateMachine> StateMachine for Stored<A> {
     }
 
     fn compute_reply_digest(&self, request: &[u8], reply: &[u8]) -> Option<u64> {
-        compute_reply_digest::<A::Reply>(find_reply_value(request, reply)?)
+        compute_message_digest::<A::Reply>(find_reply_value(request, reply)?)
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {

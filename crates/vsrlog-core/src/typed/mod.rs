@@ -19,7 +19,7 @@ use crate::events::Events;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
 use crate::timer::Deadline;
 use crate::value::{
-    INEQUALITY_REMEDIES, check_verifiable, compute_reply_digest, decode_reply,
+    INEQUALITY_REMEDIES, check_verifiable, compute_message_digest, decode_reply,
     decode_second_format, decode_untrusted, decode_value, encode_comparable_message,
     encode_message, encode_second_format_reply,
 };
@@ -342,7 +342,7 @@ impl<S: TypedStateMachine> StateMachine for S {
     }
 
     fn compute_reply_digest(&self, request: &[u8], reply: &[u8]) -> Option<u64> {
-        compute_reply_digest::<S::Reply>(find_reply_value(request, reply)?)
+        compute_message_digest::<S::Reply>(find_reply_value(request, reply)?)
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {

@@ -52,7 +52,6 @@ pub(super) struct List {
     pub(super) offset: usize,
     pub(super) elements: Range<usize>,
     pub(super) first_element_size: usize,
-    pub(super) element_count: usize,
 }
 
 /// The sequences whose order does not count.
@@ -122,7 +121,7 @@ impl<F: FnMut(Entry) -> bool> DigestReader<'_, F> {
             tag::BYTE_STRING | tag::BYTE_SEQUENCE => {
                 let (bytes, end) = (decoder.take_sized()?, decoder.get_offset());
                 if tag == tag::BYTE_SEQUENCE {
-                    self.record_list(offset, end - bytes.len()..end, 1, bytes.len());
+                    self.record_list(offset, end - bytes.len()..end, 1);
                 }
                 Digest::from_bytes(tag::BYTE_STRING, bytes)
             }
@@ -136,17 +135,11 @@ impl<F: FnMut(Entry) -> bool> DigestReader<'_, F> {
         })
     }
 
-    fn record_list(
-        &mut self,
-        offset: usize,
-        elements: Range<usize>,
-        first_element_size: usize,
-        element_count: usize,
-    ) {
+    fn record_list(&mut self, offset: usize, elements: Range<usize>, first_element_size: usize) {
         if let Some(lists) = &mut self.lists
             && elements.len() > first_element_size
         {
-            lists.push(List { offset, elements, first_element_size, element_count });
+            lists.push(List { offset, elements, first_element_size });
         }
     }
 
@@ -187,7 +180,7 @@ impl<F: FnMut(Entry) -> bool> DigestReader<'_, F> {
         }
         if tag == tag::SEQUENCE {
             let elements = collection_offset + 1..self.decoder.get_offset();
-            self.record_list(collection_offset, elements, first_element_size, index as usize);
+            self.record_list(collection_offset, elements, first_element_size);
         }
         self.decoder.take_array::<1>()?;
         Ok(Digest::new(if tag == tag::STRUCT { tag::MAP } else { tag }, sum))

@@ -1,4 +1,4 @@
-//! Finds the lists in a typed state or reply whose order is no part of it, because `into` or `with` wrote them from a
+//! Finds the lists in a typed state whose order is no part of it, because `into` or `with` wrote them from a
 //! hashed collection. `journal/state-comparison.md` has the alternatives.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -6,11 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::decoder::Decoder;
 use super::digest::{IgnoredOrders, List, compute_unordered_digest, find_lists};
-use super::tag;
 use super::trace::CollectionKind;
-use super::typed_digest::{Encoding, MAX_GROUP_COUNT, compute_message_digest};
+use super::typed_digest::{Encoding, MAX_GROUP_COUNT};
 
 /// A map of two keys has the same order in all of this many decodings with probability 2^-32.
 const MAX_DECODING_COUNT: usize = 32;
@@ -42,57 +40,6 @@ pub(crate) fn compute_typed_state_digest<T: Serialize + DeserializeOwned + Parti
     }
     let offsets = find_offsets(&encoding, &find_stable_types::<T>(&encoding, &unordered_types));
     compute_list_digest(&encoding, IgnoredOrders::AllExcept(&offsets), &significant_offsets)
-}
-
-/// Returns the digest of the reply in `bytes`. It covers the order of each list, unless one has a random order.
-pub(crate) fn compute_reply_digest<T: Serialize + DeserializeOwned + PartialEq>(
-    bytes: &[u8],
-) -> Option<u64> {
-    match decode_with_random_order::<T>(bytes) {
-        Some(reply) => compute_typed_state_digest(&reply),
-        None => compute_message_digest::<T>(bytes),
-    }
-}
-
-/// Returns the `T` in `bytes` if it has a list whose order is no part of it, and differs between decodings.
-///
-/// Release 0.2.0 compares the order of every list in a reply, so any other reply must keep that digest.
-fn decode_with_random_order<T: Serialize + DeserializeOwned + PartialEq>(
-    bytes: &[u8],
-) -> Option<T> {
-    if find_lists(bytes)?.is_empty() {
-        return None;
-    }
-    let bytes = bytes.strip_prefix(&[tag::UNORDERED]).unwrap_or(bytes);
-    let decode_reply = || Decoder::new(bytes).decode_exactly::<T>().ok();
-    let reply = decode_reply()?;
-    let encoding = Encoding::encode_state(&reply)?;
-    let unordered_types = find_unordered_types(&reply, &encoding)?;
-    if unordered_types.is_empty() {
-        return None;
-    }
-    // A decoding keeps a random order of n elements with a probability of about 2^(1-n) at most.
-    let mut lists = find_lists(&encoding.bytes)?;
-    // A rotation preserves any list of equal elements.
-    lists.retain(|list| {
-        let elements = &encoding.bytes[list.elements.clone()];
-        !elements.starts_with(&elements[list.first_element_size..])
-    });
-    let count_elements = |&type_hash: &u64| {
-        let has_type =
-            |list: &&List| encoding.trace.get_collection(list.offset).type_hash == type_hash;
-        lists.iter().filter(has_type).map(|list| list.element_count).max()
-    };
-    let element_count = unordered_types.iter().filter_map(count_elements).min()?;
-    let decoding_count = MAX_DECODING_COUNT.div_ceil(element_count - 1).max(2);
-
-    let compute_digest =
-        |encoding: &Encoding| compute_list_digest(encoding, IgnoredOrders::Offsets(&[]), &[]);
-    let expected_digest = compute_digest(&encoding);
-    let is_random = (0..decoding_count)
-        .filter_map(|_| Encoding::encode_state(&decode_reply()?))
-        .any(|restored| compute_digest(&restored) != expected_digest);
-    is_random.then_some(reply)
 }
 
 /// Returns the type hashes of the lists and tuples, apart from `unordered_types`, whose order every decoding preserves.
@@ -177,7 +124,7 @@ mod tests {
     use serde::{Deserialize, Deserializer, Serializer};
 
     use super::*;
-    use crate::value::encode_message;
+    use crate::value::{compute_message_digest, encode_value};
 
     /// A set that is written as a list in its iteration order.
     struct ListedSet<T, S = RandomState>(HashSet<T, S>);
@@ -288,43 +235,15 @@ mod tests {
         assert_eq!(digest_count, 1, "equal states have several digests");
     }
 
-    fn count_reply_digests<T: Serialize + DeserializeOwned + PartialEq>(
-        replies: impl IntoIterator<Item = T>,
-    ) -> usize {
-        let compute_digest = |reply: T| {
-            compute_reply_digest::<T>(&encode_message(&reply, Vec::new()).unwrap()).unwrap()
-        };
-        BTreeSet::from_iter(replies.into_iter().map(compute_digest)).len()
-    }
-
+    /// An open bug: the digest of a reply covers the order of every list.
     #[test]
+    #[should_panic(expected = "equal replies have several digests")]
     fn replies_with_a_listed_hash_set_have_one_digest() {
-        for size in [2_u64, 3, 5, 17, 40] {
-            let replies = (0..300).map(|_| ListedSet(HashSet::<_>::from_iter(0..size)));
-            assert_eq!(count_reply_digests(replies), 1, "size={size}");
-        }
-        let queues = [[1, 2, 3], [3, 2, 1]].map(Vec::<u32>::from).into_iter().cycle().take(50);
-        assert_eq!(count_reply_digests(queues.map(|queue| (queue, create_set([1, 2])))), 2);
-        assert_eq!(count_reply_digests([[1, 2], [1, 3]].map(create_set::<u8, 2>)), 2);
-    }
-
-    #[test]
-    fn reply_without_a_random_order_keeps_the_digest_of_the_previous_release() {
-        fn assert_unchanged<T: Serialize + DeserializeOwned + PartialEq>(reply: T) {
-            let bytes = encode_message(&reply, Vec::new()).unwrap();
-            assert_eq!(compute_reply_digest::<T>(&bytes), compute_message_digest::<T>(&bytes));
-        }
-        assert_unchanged((
-            vec![7_u64, 7],
-            vec![2_u8, 1],
-            HashMap::from([(1, vec![3, 4]), (2, vec![5, 6])]),
-        ));
-        assert_unchanged(BTreeSet::from([1_u64, 2]));
-        for size in 0..100 {
-            assert_unchanged(ListedSet::<u64, BuildHasherDefault<DefaultHasher>>(
-                (0..size).collect(),
-            ));
-        }
+        let [first, second] = [(); 2].map(|()| {
+            let reply = create_set::<_, 40>(std::array::from_fn(|index| index));
+            compute_message_digest::<ListedSet<usize>>(&encode_value(&reply, Vec::new()).unwrap())
+        });
+        assert_eq!(first, second, "equal replies have several digests");
     }
 
     #[test]

@@ -42,13 +42,13 @@ pub(crate) use self::equality::{
     verify_comparable_state,
 };
 use self::fingerprint::compute_fingerprint;
-pub(crate) use self::list_order::{compute_reply_digest, compute_typed_state_digest};
+pub(crate) use self::list_order::compute_typed_state_digest;
 use self::order::{OrderCheck, check_reordering, check_with_varying_paths, get_base_name};
 pub(crate) use self::second_format::{
     decode_second_format, decode_second_format_state, encode_second_format_reply, remove_order_tag,
 };
 use self::trace::EncodingTrace;
-pub(crate) use self::typed_digest::{StateDigests, compute_state_digests};
+pub(crate) use self::typed_digest::{StateDigests, compute_message_digest, compute_state_digests};
 
 /// The nesting of a value from another process. The decoder recurses once per level.
 const MAX_INPUT_DEPTH: usize = 128;

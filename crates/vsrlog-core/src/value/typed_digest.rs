@@ -41,7 +41,7 @@ pub(crate) fn compute_state_digests<T: Serialize + DeserializeOwned>(
 }
 
 /// Returns the ordered digest of the `T` in `bytes`. It decodes them only if they have an empty field or a map entry.
-pub(super) fn compute_message_digest<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<u64> {
+pub(crate) fn compute_message_digest<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<u64> {
     let mut depends_on_type = false;
     let digest = compute_refined_digest(bytes, |entry| {
         depends_on_type |= entry.is_empty || !entry.is_field;
