@@ -46,6 +46,8 @@ pub struct DirectoryMetadata {
     pub chunks: Arc<dyn ChunkStore>,
     /// The segments of the history, for reading.
     pub segments: Arc<dyn SegmentFiles>,
+    /// Whether an earlier release was the last to write the superblock.
+    pub is_from_earlier_release: bool,
     /// Whether all copies of the superblock are intact and current.
     pub has_all_superblock_copies: bool,
     /// Whether both copies of the chunk index are intact and current.
@@ -107,6 +109,7 @@ impl DirectoryMetadata {
             identity: superblock.map(|superblock| superblock.identity),
             chunks: Arc::new(chunks),
             segments: Arc::new(HistoryFiles::new(Arc::clone(&disk), disk)),
+            is_from_earlier_release: files.is_from_earlier_release,
             has_all_superblock_copies: files.has_all_copies(),
             has_all_index_copies,
         })

@@ -110,13 +110,8 @@ impl Manifest {
     }
 
     fn compute_digest(&self, root: ChunkId) -> Result<u64, CheckpointError> {
-        if self.section_digests.is_empty() && self.attachment_pages.is_empty() {
-            return Ok(root.get_hash_prefix());
-        }
         if self.section_digests.is_empty() {
-            let entry_page_count = self.own_chunks.len() - self.attachment_pages.len() - 1;
-            let compared_root = self.encode_root(&self.own_chunks[..entry_page_count])?;
-            return Ok(ChunkId::compute(&compared_root).get_hash_prefix());
+            return Ok(root.get_hash_prefix());
         }
         let other_entries: Vec<_> = (self.entries.iter())
             .filter(|((section, _), _)| !self.section_digests.contains_key(section))
@@ -153,11 +148,14 @@ impl Manifest {
     }
 
     /// Replaces the attachment with `bytes`. Empty ones take no page.
+    ///
+    /// Without a section digest, replicas compare the root, which lists every page. Such a manifest gets no attachment.
     pub(super) fn write_attachment(
         &mut self,
         store: &dyn ChunkStore,
         bytes: &[u8],
     ) -> Result<(), CheckpointError> {
+        let bytes = if self.section_digests.is_empty() { &[] } else { bytes };
         self.attachment_pages = (bytes.chunks(MAX_CHUNK_SIZE - EMPTY_PAGE.len()))
             .map(|part| store_pinned_bytes(store, [EMPTY_PAGE, part].concat().into()))
             .collect::<Result<_, _>>()?;

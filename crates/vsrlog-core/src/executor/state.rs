@@ -225,7 +225,8 @@ mod tests {
             let reply = Bytes::from(vec![7; size]);
             let state = create_state(&reply);
             let checkpoint = write_checkpoint(&initial, &state, has_value);
-            assert!(find_first_reply(&checkpoint) == Some(reply), "size={size}");
+            // Release 0.2.0 compares every page of a checkpoint without a value.
+            assert!(find_first_reply(&checkpoint) == has_value.then_some(reply), "size={size}");
 
             // This is the state of release 0.2.0, which discards that reply.
             let earlier_state = checkpoint.read_section(Section::Executor).unwrap();

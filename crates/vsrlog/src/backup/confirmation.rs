@@ -34,7 +34,8 @@ fn is_confirmed(op: OpNumber, holders: &[&DirectoryMetadata]) -> bool {
         // and a restored directory that has not replayed its log has the checkpoint of its backup.
         None => metadata.executable.id == 0 || metadata.executable.restored_op > OpNumber(0),
     });
-    is_recorded || is_quorum
+    // The checkpoint at op 0 has no state.
+    is_recorded || is_quorum || op == OpNumber(0)
 }
 
 /// Returns those of `checkpoints` that `directories` show to be confirmed, and the initial ones, which none of them has.
@@ -66,11 +67,12 @@ impl Source<'_> {
             if metadata.verdict.kept_op != kept_op {
                 return Err(self.report_unavailable("`keep-state` has run during the copy"));
             }
-            let is_accepted = if is_offline {
-                self.options.has_verified_logic || is_confirmed(op, &[&metadata])
-            } else {
-                // Running standbys may still outvote a sole voter. A replica of release 0.2.0 never records the result.
-                metadata.verdict.find_confirmed_op().is_none_or(|last| last >= op)
+            let is_accepted = match metadata.verdict.find_confirmed_op() {
+                // Running standbys may still outvote a sole voter.
+                Some(last) if !is_offline => last >= op,
+                // A replica of release 0.2.0 never records the result.
+                None if !is_offline && metadata.is_from_earlier_release => true,
+                _ => self.options.has_verified_logic || is_confirmed(op, &[&metadata]),
             };
             if is_accepted {
                 return Ok(());

@@ -7,7 +7,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Bound;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -50,6 +50,11 @@ impl HeaderCopyBackend {
             .truncate(false)
             .mode(PRIVATE_FILE_MODE)
             .open(copy_path)?;
+        // An offline command can run as root, and the replica as another user.
+        let (metadata, copy_metadata) = (path.metadata()?, copy_file.metadata()?);
+        if copy_metadata.uid() == 0 && metadata.uid() != 0 {
+            fchown(&copy_file, Some(metadata.uid()), Some(metadata.gid()))?;
+        }
         File::open(copy_path.with_file_name("."))?.sync_all()?;
         Ok(Self { backend, copy_file, state: CopyState::Unknown.into() })
     }
