@@ -4,6 +4,8 @@ The untyped snapshot writes only chunks. No replica may count as diverged. CONTR
 transfer: replica 2 runs 0.2.0, and gets that checkpoint from its upgraded peers after its disk is replaced.
 rollback: replica 2 is upgraded too, saves that checkpoint, and returns to 0.2.0.
 reverse: replica 2 is the only upgraded one, and gets the checkpoint of its peers.
+backup: replica 2 of a cluster from a backup of an upgraded replica runs 0.2.0.
+backup_upgraded: no replica of that cluster does.
 Needs reply_services.rs, also as built with release 0.2.0.
 """
 
@@ -13,7 +15,16 @@ import signal
 import subprocess
 import time
 
-from fixture import IS_CONTROL, Cluster, ProductFault, check_cases, processes, run_test
+from fixture import (
+    IS_CONTROL,
+    Cluster,
+    ProductFault,
+    check_cases,
+    find_base_port,
+    join_path,
+    processes,
+    run_test,
+)
 
 NEW_PROGRAM = os.path.join(os.environ["EXAMPLE_DIR"], "reply_services")
 OLD_PROGRAM = os.path.join(os.environ["RELEASES_DIR"], "e037aad9", "reply_services")
@@ -32,7 +43,7 @@ def check_replicas(case):
         cluster.program = program
         cluster.start_replica(replica)
 
-    for replica in {"transfer": [0, 1], "rollback": [0, 1, 2], "reverse": [2]}[case]:
+    for replica in {"transfer": [0, 1], "reverse": [2]}.get(case, range(3)):
         restart_replica(replica, NEW_PROGRAM)
         cluster.wait_until_ready()
     client = subprocess.Popen(
@@ -49,7 +60,17 @@ def check_replicas(case):
         cluster.run_command("pipeline", *["x" * 100_000] * 10)
     for _ in range(3):
         cluster.take_checkpoint()
-    restart_replica(2, NEW_PROGRAM if case == "reverse" else OLD_PROGRAM, case != "rollback")
+    if case.startswith("backup"):
+        cluster.run_command("backup", "create", join_path(f"{case}-repository"), "--replica", 0)
+        cluster.delete_files()
+        cluster = Cluster(f"{case}-restored", NEW_PROGRAM)
+        arguments = ["restore", join_path(f"{case}-repository"), cluster.directory]
+        cluster.run_command(*arguments, "--replica-count", 3, "--base-port", find_base_port(3))
+        cluster.start_replicas([0, 1])
+        cluster.program = OLD_PROGRAM if case == "backup" else NEW_PROGRAM
+        cluster.start_replica(2)
+    else:
+        restart_replica(2, NEW_PROGRAM if case == "reverse" else OLD_PROGRAM, case != "rollback")
     time.sleep(6)
     counts = [cluster.read_from(replica, VSRLOG_TIMEOUT_MS="10000") for replica in range(3)]
     cluster.program = NEW_PROGRAM
@@ -64,5 +85,8 @@ def check_replicas(case):
 
 
 run_test(
-    lambda: check_cases(check_replicas, ["transfer", "rollback", "reverse"]), "three equal answers"
+    lambda: check_cases(
+        check_replicas, ["transfer", "rollback", "reverse", "backup", "backup_upgraded"]
+    ),
+    "three equal answers",
 )

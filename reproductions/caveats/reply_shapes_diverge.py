@@ -1,6 +1,6 @@
 """A correct typed service replies with a hashed collection that is serialized as a list.
 
-Every replica must keep answering. A case is SHAPE:SIZE. CONTROL=1 uses the shape `set`.
+Every replica must keep answering. A case is SHAPE:SIZE. CONTROL=1 uses the shape `rows`.
 With MIXED=1, replica 2 runs release 0.2.0. Needs reply_services.rs.
 """
 
@@ -21,7 +21,7 @@ def check_replies(case):
     cluster.start_replica(2)
     cluster.program = NEW_PROGRAM
     cluster.start_replicas([0, 1]).wait_until_ready()
-    request = json.dumps(["set" if IS_CONTROL else shape, int(size)])
+    request = json.dumps(["rows" if IS_CONTROL else shape, int(size)])
     cluster.run_command("submit", *[request] * 100, check=False)
     time.sleep(2)
     counts = [cluster.read_from(replica, VSRLOG_TIMEOUT_MS="3000") for replica in range(3)]
@@ -34,6 +34,6 @@ def check_replies(case):
     return f"the replicas answer {counts}"
 
 
-run_test(
-    lambda: check_cases(check_replies, ["multiset:40", "set_and_nan:5"]), "three equal answers"
-)
+if __name__ == "__main__":
+    cases = ["ranking:40", "multiset:40", "set_and_nan:5"]
+    run_test(lambda: check_cases(check_replies, cases), "three equal answers")
