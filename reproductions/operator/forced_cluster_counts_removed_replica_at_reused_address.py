@@ -15,8 +15,10 @@ from cluster_support import IS_CONTROL, Cluster, ProductFault, SetupError, run_s
 SETTINGS = "[storage]\nsegment_size_mib = 2\ncheckpoint_interval_mib = 1\nlog_retention_mib = 1"
 
 
-def run_scenario(directory):
+def run_scenario(directory, first_binary=None):
+    """`first_binary` replaces the current release until the loss of the disks."""
     cluster = Cluster(directory / "cluster", "vsrlog", 7400)
+    cluster.binary = first_binary or cluster.binary
     cluster.create_files(3, SETTINGS)
     cluster.start_replicas(0, 1, 2)
     cluster.wait_until_ready()
@@ -48,6 +50,7 @@ def run_scenario(directory):
     for replica_id in (0, voter_id):
         shutil.rmtree(cluster.directory / f"replica-{replica_id}")
 
+    cluster.use_current_release()
     forced = Cluster(directory / "forced", "vsrlog", cluster.base_port)
     result = cluster.run_command(
         "force-new-cluster",
@@ -67,4 +70,5 @@ def run_scenario(directory):
         raise ProductFault("the command needed no --accept-loss-after-op, and lost the last record")
 
 
-run_script(run_scenario)
+if __name__ == "__main__":
+    run_script(run_scenario)
