@@ -105,9 +105,10 @@ async fn reserve_holds_the_checkpoint_of_invalid_transfers() {
     let (cluster, disks) = TestCluster::create_on_small_disks(&[256]);
     let _processes = cluster.start_replicas();
     cluster.create_initial_balance();
-    // Once the history has a segment, the next idle checkpoint is minutes away.
-    cluster.take_checkpoint().await;
     let (ledger, first_id) = (cluster.connect_ledger().await, generate_transfer_id() >> 32 << 32);
+    // After this idle checkpoint the history has a segment, so the next one is minutes away. A requested
+    // checkpoint could wait for it, and so follow the first batch.
+    cluster.wait_for_checkpoint(ledger.get_summary().await.unwrap().time.write_op);
     let mut first_op = None;
     for batch_index in 0..120 {
         let build_invalid =
@@ -119,7 +120,10 @@ async fn reserve_holds_the_checkpoint_of_invalid_transfers() {
     let last_op = ledger.create_transfers(&[Transfer::default()]).await.unwrap().op;
     let status = cluster.get_status();
     let checkpoint_op = status["replicas"][0]["status"]["checkpoint"]["head"]["op"].as_u64();
-    assert!(checkpoint_op.unwrap() < first_op.unwrap(), "a checkpoint has invalid transfers");
+    assert!(
+        checkpoint_op.unwrap() < first_op.unwrap(),
+        "checkpoint {checkpoint_op:?} has invalid transfers from {first_op:?}"
+    );
     let operator = Client::connect(&cluster.config.to_operator_config()).await.unwrap();
 
     disks[0].fill().unwrap();
