@@ -488,7 +488,7 @@ mod tests {
     #[test]
     fn windows_do_not_admit_a_backlog_at_several_entry_points() {
         let overload = Overload { capacity: 391_244, request_bytes: 6_283, ..ENTRY_POINTS };
-        check_schedules(overload, 7_318, SIX_REPLICAS, 20);
+        check_schedules(overload, 7_318, SIX_REPLICAS, 100);
     }
 
     #[test]
