@@ -96,6 +96,11 @@ fn split_amount_and_stray_quotes_are_refused() {
             ("--decimals 2", "from,to,amount,memo\n1,2,12,00\n1,2,+ 13,50\n", "+ 13,50 may be"),
             (
                 "",
+                "from,to,amount,invoice,memo\n1,2,5,7001\n1,2,7002,rent\n",
+                "line 3: it has fewer fields",
+            ),
+            (
+                "",
                 "from,to,amount,invoice,memo\n1,2,5,7001\n1,2,7002\n",
                 "line 3: it has fewer fields",
             ),

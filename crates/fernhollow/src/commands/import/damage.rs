@@ -35,7 +35,7 @@ pub(super) struct DamageDetector<'a> {
     has_text: bool,
     /// The index of the column after the last required one. A missing cell moves its value into that one.
     following_index: usize,
-    /// The field count and the line of the first row with the fewest fields.
+    /// The field count and the line of the first row with the fewest fields, without those that may have moved.
     shortest_row: (usize, u64),
     /// The highest field count of a row that has a number at `following_index`.
     max_field_count: usize,
@@ -135,15 +135,21 @@ impl<'a> DamageDetector<'a> {
         if !self.is_sum_trusted() {
             self.note_split_amount(line, record, text);
         }
-        self.shortest_row = self.shortest_row.min((record.len(), line));
         let is_number = |cell| {
             ['.', ','].into_iter().any(|mark| parse_number(strip_formula(cell), mark).is_some())
         };
-        if record.len() > self.max_field_count
-            && record.get(self.following_index).is_some_and(is_number)
-        {
-            self.max_field_count = record.len();
+        let mut field_count = record.len();
+        match record.get(self.following_index) {
+            Some(cell) if is_number(cell) => {
+                self.max_field_count = self.max_field_count.max(field_count)
+            }
+            // This text may have moved here from a later column, which the other rows omit.
+            Some(cell) if !cell.is_empty() && field_count < self.header.names.len() => {
+                field_count = self.following_index
+            }
+            _ => {}
         }
+        self.shortest_row = self.shortest_row.min((field_count, line));
         Ok(())
     }
 
@@ -221,7 +227,7 @@ impl<'a> DamageDetector<'a> {
         let (group, fraction) = unsigned_rest.split_once('.').unwrap_or((unsigned_rest, "0"));
         let is_number = is_digits(group.trim_start_matches('-')) && is_digits(fraction);
         let (amount, DamageOptions { decimals, decimal_mark, .. }) = (&record[index], self.options);
-        let mut joined_texts = (record.iter().skip(index + 1))
+        let joined_texts = (record.iter().skip(index + 1))
             .take_while(|cell| cell.starts_with(|character: char| character.is_ascii_digit()))
             .scan(amount.to_owned(), |joined_text, cell| {
                 joined_text.extend([",", cell]);
@@ -229,7 +235,8 @@ impl<'a> DamageDetector<'a> {
             });
         let first_text = format!("{amount},{rest}");
         let grouped_text = joined_texts
-            .find(|joined_text| parse_number(joined_text.trim_end_matches('+'), '.').is_some());
+            .filter(|joined_text| parse_number(joined_text.trim_end_matches('+'), '.').is_some())
+            .last();
         // Further zeros are decimals only if the file is known to have decimal commas.
         let has_decimal_comma =
             parse_number(first_text.trim_end_matches('+'), ',').is_some_and(|number| {
@@ -246,7 +253,9 @@ impl<'a> DamageDetector<'a> {
                 decimal_mark.is_none_or(|mark| !amount.contains(mark)) && text.contains(joined_text)
             });
         self.has_text |= !is_number;
-        let shape = usize::from(rest.contains('.'));
+        let continuation =
+            joined_text.as_ref().map_or(rest, |joined_text| &joined_text[amount.len()..]);
+        let shape = usize::from(continuation.contains('.'));
         match joined_text {
             Some(joined_text) => _ = self.split_amounts[shape].get_or_insert((line, joined_text)),
             None => self.has_other_number[shape] |= is_number,
@@ -273,7 +282,7 @@ impl<'a> DamageDetector<'a> {
         };
         ensure!(
             is_shift_excluded || min_field_count >= self.max_field_count,
-            "line {line}: it has fewer fields than another row, so a number may have moved into another column; add its empty fields, or, if the file is intact, pass {options}"
+            "line {line}: it has fewer fields than the header or another row, so a number may have moved into another column; add its empty fields, or, if the file is intact, pass {options}"
         );
         // A whole number is an ordinary value of each column that is read.
         let is_read = self
