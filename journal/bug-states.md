@@ -343,7 +343,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 |---|---|---|---|
 | bindings-1 | wrong | `python_misreads_bytes_of_full_transfers` | [Fixed](bugs/bindings-1-plain-bytes-are-misread.md) |
 | bindings-2 | hang | `java_callbacks_deadlock_all_clients` | [Fixed](bugs/bindings-2-java-callbacks-deadlock.md) |
-| bindings-3 | hang | `java_client_hangs_after_full_heap` | [Open](bugs/bindings-3-full-heap-ends-java-client.md) |
+| bindings-3 | hang | `java_client_hangs_after_full_heap` | [Fixed](bugs/bindings-3-full-heap-ends-java-client.md) |
 | bindings-4 | wrong | `python_account_export_ends_after_error` | [Fixed](bugs/bindings-4-account-export-ends-after-error.md) |
 | bindings-5 | wrong | `summary_has_no_log_time` | [Fixed](bugs/bindings-5-summary-without-log-time.md) |
 | bindings-6 | other | `connect_ignores_deadline_during_name_lookup` | [Fixed](bugs/bindings-6-connect-ignores-timeout.md) |
@@ -387,9 +387,9 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break-restore-8 | wrong | `nan_loses_end_of_range` | [Fixed](bugs/break-restore-8-nan-hides-omitted-flag.md) |
 | break-storage-4 | other | `start_waits_for_other_programs` | [Fixed](bugs/break-storage-4-start-waits-for-other-programs.md) |
 | break-storage-5 | loss | `unfinished_header_write_destroys_store` | [Fixed](bugs/break-storage-5-torn-header-destroys-store.md) |
-| break-time-1 | wrong | `hold_expires_while_disks_are_full` | [Open](bugs/break-time-1-hold-expires-while-disks-are-full.md) |
+| break-time-1 | wrong | `hold_expires_while_disks_are_full` | [Fixed](bugs/break-time-1-hold-expires-while-disks-are-full.md) |
 | break-time-2 | wrong | `future_time_is_final_after_reset` | [Fixed](bugs/break-time-2-future-time-is-final-after-reset.md) |
-| break-time-3 | hang | `period_close_needs_primary` | [Open](bugs/break-time-3-period-close-needs-primary.md) |
+| break-time-3 | hang | `period_close_needs_primary` | [Fixed](bugs/break-time-3-period-close-needs-primary.md) |
 | break-time-4 | wrong | `hold_expires_during_replay` | [Fixed](bugs/break-time-4-hold-expires-during-replay.md) |
 | break-time-5 | wrong | `concurrent_limits_before_version_2` | [Fixed](bugs/break-time-5-concurrent-limits-before-version-2.md) |
 | break-time-6 | other | `max_age_stops_with_small_clock_steps` | [Fixed](bugs/break-time-6-max-age-stops-with-clock-steps.md) |
@@ -457,7 +457,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | holds-5 | hang | `expired_holds_exceed_memory_limit` | [Fixed](bugs/holds-5-expired-holds-exceed-memory-limit.md) |
 | holds-6 | other | `statement_from_deletion_time_is_trimmed` | Fixed |
 | operator1-1 | security | `archive_and_backups_are_world_readable` | [Fixed](bugs/operator1-1-archive-is-world-readable.md) |
-| operator1-2 | hang | `archive_exceeds_memory_limit` | [Open](bugs/operator1-2-archive-exceeds-memory-limit.md) |
+| operator1-2 | hang | `archive_exceeds_memory_limit` | [Fixed](bugs/operator1-2-archive-exceeds-memory-limit.md) |
 | operator1-3b | hang | `disk_replacement_fills_disks_of_store` | [Fixed](bugs/operator1-3-copy-fills-disks-of-store.md) |
 | operator1-3 | hang | `slow_backup_fills_disk_of_store` | [Fixed](bugs/operator1-3-copy-fills-disks-of-store.md) |
 | operator1-4 | hang | `hung_archive_exhausts_threads` | [Fixed](bugs/operator1-4-hung-archive-exhausts-threads.md) |
@@ -472,7 +472,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | power-2 | other | `verify_reports_evicted_segment_as_damaged` | [Fixed](bugs/power-2-freed-segment-reported-as-damaged.md) |
 | power-3 | loss | `existing_directory_is_not_synced` | [Fixed](bugs/power-3-existing-directory-not-synced.md) |
 | power-6 | other | `foreign_write_error_fails_start` | [Fixed](bugs/power-6-foreign-write-error-fails-start.md) |
-| power-7 | hang | `unreadable_unfinished_write_stops_replica` | [Open](bugs/break-storage-2-unreadable-unfinished-write.md) |
+| power-7 | hang | `unreadable_unfinished_write_stops_replica` | [Fixed](bugs/break-storage-2-unreadable-unfinished-write.md) |
 | power-8 | loss | `bind_mounted_directory_is_not_synced` | [Fixed](bugs/break-storage-3-bind-mount-source-not-synced.md) |
 | quorum-1 | hang | `restored_cluster_never_starts_in_place` | [Fixed](bugs/quorum-1-restored-cluster-never-starts-in-place.md) |
 | quorum-2 | hang | `failed_sync_breaks_formation` | [Fixed](bugs/quorum-2-failed-sync-breaks-formation.md) |
@@ -501,12 +501,79 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | operator2-1 | hang | `upgrade_locks_peers_out_of_archive` | [Fixed](bugs/operator2-1-shared-archive-loses-its-users.md) |
 | operator2-2 | hang | `restore_by_root_hides_history_from_replicas` | [Fixed](bugs/operator2-2-restore-by-root-hides-history.md) |
 | operator2-3 | other | `member_command_changes_group_of_configuration` | [Fixed](bugs/operator2-3-command-changes-group-of-configuration.md) |
-| J18 | security | `error_quotes_secret_argument` | [Open](bugs/J18-error-quotes-secret-argument.md) |
+| J18 | security | `error_quotes_secret_argument` | [Fixed](bugs/J18-error-quotes-secret-argument.md) |
 | clients2-1 | wrong | `finished_file_does_not_stop_running_import` | [Fixed](bugs/clients2-1-finished-file-does-not-take-over.md) |
 | clients2-2 | wrong | `grouped_split_amount_is_paid` | [Fixed](bugs/clients2-2-grouped-amount-loses-fraction.md) |
 | clients2-3 | wrong | `stray_quote_hides_row_after_quoted_comma` | [Fixed](bugs/clients2-3-stray-quotes-hide-row.md) |
 | clients2-4 | wrong | `short_row_pays_invoice_number` | [Fixed](bugs/clients2-4-short-row-pays-next-column.md) |
 | clients2-5 | other | `first_lost_record_is_reported_as_rollback` | [Fixed](bugs/clients2-5-first-lost-record-reported-as-rollback.md) |
 | clients2-6 | hang | `old_deletion_blocks_later_corrections` | [Open](bugs/clients2-6-old-deletion-blocks-corrections.md) |
-| operator2-4 | loss | `previous_release_serves_retired_directories` | [Open](bugs/operator2-4-previous-release-serves-retired-directories.md) |
-| operator2-5 | loss | `forced_cluster_counts_removed_replica_as_voter` | Open |
+| operator2-4 | loss | `previous_release_serves_retired_directories` | [Fixed](bugs/operator2-4-previous-release-serves-retired-directories.md) |
+| operator2-5 | loss | `forced_cluster_counts_removed_replica_as_voter` | [Fixed](bugs/operator2-5-removed-replica-counts-as-voter.md) |
+| break-final-4b | hang | `unconfirmed_checkpoint_hangs_beside_replaced_disk` | Open |
+| break-replay-3b | other | `backup_fails_beside_slow_voter` | Open |
+| break-replay-3c | other | `backup_of_stopped_replica_fails` | Fixed |
+| break2-replay-1 | wrong | `new_cluster_takes_minority_checkpoint_of_release` | [Fixed](bugs/break2-replay-1-unrecorded-checkpoint-counts-as-confirmed.md) |
+| break2-replay-2 | wrong | `new_cluster_selects_executable_of_minority` | [Fixed](bugs/break2-replay-2-new-cluster-selects-minority-executable.md) |
+| break2-replay-3 | hang | `upgrade_from_release_hangs_beside_replaced_disk` | [Fixed](bugs/break2-replay-3-upgrade-hangs-beside-replaced-disk.md) |
+| break2-storage-1 | hang | `open_hold_keeps_ledger_full` | [Fixed](bugs/break2-storage-1-open-hold-keeps-ledger-full.md) |
+| break2-storage-2 | hang | `unreadable_header_copy_stops_replica` | [Fixed](bugs/break2-storage-2-unreadable-header-copy.md) |
+| break2-storage-3 | wrong | `closed_sessions_expire_hold_on_full_disks` | [Fixed](bugs/break2-storage-3-commits-end-the-outage-of-full-disks.md) |
+| core1-4b | wrong | `oversized_untyped_reply_discards_earlier_replies` | Fixed |
+| datapath-1c | hang | `subscriptions_share_narrow_link` | Fixed |
+| break2-clients-1 | hang | `java_slow_callbacks_delay_all_results` | [Fixed](bugs/break2-clients-1-blocking-java-callbacks-delay-results.md) |
+| break2-clients-2 | other | `three_decimals_are_refused` | [Fixed](bugs/break2-clients-2-three-decimals-are-refused.md) |
+| break2-clients-3 | other | `finished_balances_stop_other_file` | [Open](bugs/break2-clients-3-finished-balances-stop-other-file.md) |
+| break2-clients-4 | wrong | `short_row_still_pays_invoice_number` | [Fixed](bugs/break2-clients-4-short-row-pays-invoice-number.md) |
+| break2-clients-5 | wrong | `split_amount_variants_are_booked` | [Fixed](bugs/break2-clients-5-split-amount-variants.md) |
+| break2-clients-6 | wrong | `stray_quote_before_accounts_hides_row` | [Fixed](bugs/break2-clients-6-stray-quote-hides-row.md) |
+| break2-clients-7 | wrong | `java_polling_subscriber_misses_outage` | [Fixed](bugs/break2-clients-7-polling-subscriber-misses-outage.md) |
+| break2-sessions-1 | hang | `python_trim_waits_behind_refused_append` | [Fixed](bugs/break2-sessions-1-trim-waits-behind-refused-append.md) |
+| break2-sessions-2 | wrong | `python_stream_fails_after_ctrl_c_and_trim` | [Fixed](bugs/break2-sessions-2-false-trimmed-error-in-export.md) |
+| clients3x-1 | loss | `old_import_is_paid_again_beside_other_sessions` | [Fixed](bugs/clients3x-1-old-import-is-paid-again-beside-other-sessions.md) |
+| clients3x-2 | wrong | `follower_without_item_skips_after_rollback` | [Open](bugs/clients3x-2-follower-without-item-skips-after-rollback.md) |
+| clients3x-3 | wrong | `zeroed_balances_do_not_stop_running_import` | [Fixed](bugs/clients3x-3-zeroed-balances-do-not-stop-running-import.md) |
+| clients3x-4 | wrong | `control_sum_accepts_shifted_accounts` | [Fixed](bugs/clients3x-4-control-sum-accepts-shifted-accounts.md) |
+| clients3x-5 | other | `resumed_export_fails_after_deletion` | [Open](bugs/clients3x-5-resumed-export-fails-after-deletion.md) |
+| clients3x-6 | wrong | `go_polling_subscriber_misses_outage` | [Fixed](bugs/clients3x-6-go-subscriber-misses-outage.md) |
+| break2-keys-1 | loss | `former_sole_voter_refuses_current_members` | [Fixed](bugs/break2-keys-1-former-sole-voter-refuses-members.md) |
+| break2-keys-2 | hang | `voter_refuses_member_with_reused_id` | [Fixed](bugs/break2-keys-2-voter-refuses-reused-id.md) |
+| break2-keys-3 | other | `added_replica_gets_revoked_key` | [Fixed](bugs/break2-keys-3-member-add-reuses-revoked-key.md) |
+| break2-keys-3b | other | `added_replica_gets_revoked_key_of_earlier_release` | Open |
+| break2-keys-4 | hang | `mark_archive_takes_archive_from_replicas` | [Fixed](bugs/break2-keys-4-mark-archive-changes-group.md) |
+| break2-keys-5 | hang | `upgrade_stops_voter_added_during_downgrade` | [Fixed](bugs/break2-keys-5-revocation-outlives-downgrade.md) |
+| break3-keys-1 | loss | `forced_cluster_counts_removed_replica_at_reused_address` | [Fixed](bugs/break3-keys-1-removed-replica-counts-at-reused-address.md) |
+| break3-keys-1b | loss | `forced_cluster_counts_replica_removed_by_earlier_release` | Open |
+| break3-keys-2 | other | `renewal_after_member_add_mismatches_deployed_key` | [Fixed](bugs/break3-keys-2-member-add-replaces-issued-key.md) |
+| break3-keys-3 | hang | `upgrade_reinstates_replaced_key` | [Fixed](bugs/break3-keys-3-upgrade-reinstates-replaced-key.md) |
+| break3-keys-4 | other | `mark_archive_writes_unreadable_marker` | [Fixed](bugs/break3-keys-4-mark-archive-writes-unreadable-marker.md) |
+| power-9 | loss | `container_volume_is_not_synced` | [Open](bugs/power-9-container-volume-not-synced.md) |
+| clients3x-7 | wrong | `import_suspended_before_first_row_takes_over` | [Open](bugs/clients3x-7-suspended-import-takes-over.md) |
+| operator3-1 | hang | `smaller_replacement_exceeds_memory_limit` | [Open](bugs/operator3-1-smaller-replacement-exceeds-memory-limit.md) |
+| operator3-2 | hang | `automatic_import_exceeds_memory_limit` | [Fixed](bugs/operator3-2-automatic-import-exceeds-memory-limit.md) |
+| operator3-3 | other | `backup_in_container_kills_replica` | [Fixed](bugs/operator3-3-backup-in-container-kills-replica.md) |
+| operator3-4 | hang | `archive_outage_blocks_local_reads` | [Fixed](bugs/operator3-4-archive-outage-blocks-local-reads.md) |
+| operator3-5 | hang | `smaller_replacement_refuses_accounts` | [Fixed](bugs/operator3-5-long-replay-refuses-accounts.md) |
+| break3-clients-1 | wrong | `python_export_skips_after_ctrl_c_and_rollback` | [Fixed](bugs/break3-clients-1-python-export-skips-after-rollback.md) |
+| break3-clients-2 | hang | `java_locked_callbacks_exhaust_threads` | [Fixed](bugs/break3-clients-2-java-pool-exhausts-threads.md) |
+| break3-clients-3 | wrong | `split_lakh_amount_is_paid` | [Fixed](bugs/break3-clients-3-split-lakh-amount-is-paid.md) |
+| break3-clients-4 | wrong | `reverted_balances_do_not_stop_running_import` | [Fixed](bugs/break3-clients-4-reverted-balances-do-not-take-over.md) |
+| break3-clients-5 | other | `finished_balances_with_zero_stop_other_file` | [Open](bugs/break3-clients-5-finished-balances-with-zero-stop-other-file.md) |
+| break3-clients-6 | other | `round_numbers_after_amounts_are_refused` | [Fixed](bugs/break3-clients-6-round-numbers-after-amounts-are-refused.md) |
+| break3-clients-7 | other | `java_read_reports_second_past_outage` | [Open](bugs/break3-clients-7-java-read-reports-second-past-outage.md) |
+| break3-disks-1 | hang | `wrapped_log_retention_keeps_disk_full` | [Fixed](bugs/break3-disks-1-wrapped-log-stays-full.md) |
+| break3-disks-2 | hang | `queued_deletion_appends_time_steps` | [Fixed](bugs/break3-disks-2-queued-deletion-appends-time-steps.md) |
+| break3-disks-3 | other | `statement_after_empty_deletion_is_trimmed` | [Open](bugs/break3-disks-3-statement-after-empty-deletion-is-trimmed.md) |
+| break3-keys-5 | hang | `offline_backup_by_root_blocks_upgrade_of_store` | [Fixed](bugs/break3-keys-5-offline-backup-by-root-blocks-upgrade.md) |
+| break3-replay-2 | hang | `attachment_stops_replica_of_release` | [Fixed](bugs/break3-replay-2-attachment-stops-replica-of-release.md) |
+| break3-replay-4 | hang | `reply_shapes_diverge` | [Open](bugs/break3-replay-4-reply-shapes-diverge.md) |
+| break3-replay-1 | wrong | `online_backup_takes_unconfirmed_checkpoint_of_release` | [Fixed](bugs/break3-replay-1-online-backup-takes-unconfirmed-checkpoint.md) |
+| break3-replay-5 | hang | `reply_digest_causes_panics` | [Fixed](bugs/break3-replay-5-reply-digest-causes-panics.md) |
+| break3-replay-6 | hang | `seeded_reply_diverges_in_upgrade` | [Fixed](bugs/break3-replay-6-seeded-reply-diverges-in-upgrade.md) |
+| break3-replay-7 | other | `large_reply_stalls_executor` | [Fixed](bugs/break3-replay-7-large-reply-stalls-executor.md) |
+| break4-ledger-1 | hang | `backup_under_memory_limit_misses_checkpoints` | [Fixed](bugs/break4-ledger-1-backup-under-memory-limit-misses-checkpoints.md) |
+| break4-repairs-1 | hang | `root_replica_without_chown_cannot_open_store` | [Fixed](bugs/break4-repairs-1-root-replica-without-chown.md) |
+| break4-repairs-2 | wrong | `split_amount_with_two_commas_is_paid` | [Fixed](bugs/break4-repairs-2-split-amount-with-two-commas.md) |
+| break4-repairs-3 | other | `two_numeric_columns_are_refused` | [Open](bugs/break4-repairs-3-two-numeric-columns-are-refused.md) |
+| break4-repairs-4 | hang | `member_add_replaces_key_issued_for_entry` | [Open](bugs/break4-repairs-4-member-add-replaces-key-issued-for-entry.md) |
+| break4-repairs-5 | wrong | `python_export_skips_after_rollback_and_deletion` | [Open](bugs/break4-repairs-5-python-export-skips-after-rollback-and-deletion.md) |

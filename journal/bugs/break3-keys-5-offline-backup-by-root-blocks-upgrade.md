@@ -3,6 +3,6 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** The replica of another user failed with `EACCES`.
 - **Cause:** Opening a store of release 0.2.0 creates `state.header`, which then belonged to root.
-- **Fix:** A copy that belongs to root gets the owner of `state.redb`.
+- **Fix:** A new copy gets the owner of `state.redb`.
 - **Test:** The reproduction `break3-keys-5`.
 - **Cost:** None.

@@ -82,9 +82,9 @@ impl CheckpointWriter<'_> {
         Ok(())
     }
 
-    /// Replaces the [attachment](super::manifest), which replicas do not compare.
-    pub(crate) fn write_attachment(&mut self, bytes: &[u8]) -> Result<(), CheckpointError> {
-        self.manifest.write_attachment(&*self.get_previous().store, bytes)
+    /// Sets the [attachment](super::manifest), which replicas do not compare.
+    pub(crate) fn set_attachment(&mut self, bytes: Vec<u8>) {
+        self.attachment = bytes;
     }
 
     /// Makes replicas compare `digest` instead of the bytes of `section`, until that is written again.

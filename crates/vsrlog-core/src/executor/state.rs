@@ -104,7 +104,7 @@ impl ExecutorState {
             writer.write_section(Section::Executor, self)?;
             if self.format >= SIXTH_FORMAT {
                 let replies = self.sessions.encode_displaced_replies();
-                writer.write_attachment(&replies.map_err(CheckpointError::from_cause)?)?;
+                writer.set_attachment(replies.map_err(CheckpointError::from_cause)?);
             }
             if self.has_typed_replies {
                 writer.set_section_digest(Section::Executor, self.compute_digest()?);

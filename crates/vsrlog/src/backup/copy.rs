@@ -24,7 +24,7 @@ use zerocopy::IntoBytes;
 
 use super::catalog::{Catalog, LogRange};
 use super::executables::get_majority_record;
-use super::parallel::run_in_parallel;
+use super::parallel::{run_in_parallel, run_on_all_threads};
 use super::reply_marks::find_covered_op;
 use super::required_log::{RequiredOpReader, check_unconfirmed_ops};
 use super::sources::{
@@ -619,8 +619,8 @@ impl Backup<'_> {
         let total_bytes = chunk_bytes + history.find_size_bytes().map_err(to_error)?;
         // The external ones outlast it.
         let external_ids = BTreeSet::from_iter(checkpoint.get_manifest().iter_external_chunks());
-        let chunks = chunks.difference(&external_ids).chain(&external_ids).copied();
-        let ids = chunks.map(Ok).chain(segments).map(|id| id.map_err(to_error));
+        let later_ids =
+            external_ids.iter().copied().map(Ok).chain(segments).map(|id| id.map_err(to_error));
         let previous_bytes = self.progress.get_copied_bytes();
         let resident_numbers =
             find_segment_numbers(&checkpoint.get_resident_history()).map_err(to_error)?;
@@ -631,7 +631,7 @@ impl Backup<'_> {
                 && self.source.archive.iter().all(|archive| archive.require_marker().is_ok())
         };
         let omitted_ids = Mutex::new(Vec::new());
-        run_in_parallel(ids, |id| {
+        let copy_object = |id| {
             if contents.reuse_object(id)? {
                 return Ok(());
             }
@@ -642,7 +642,9 @@ impl Backup<'_> {
                 }
                 content => self.write_content(id, content.map_err(to_error)?),
             }
-        })?;
+        };
+        run_on_all_threads(chunks.difference(&external_ids).copied(), copy_object)?;
+        run_in_parallel(later_ids, copy_object)?;
         let omitted_ids = omitted_ids.into_inner().expect("no holder panics");
         let total_bytes = total_bytes.saturating_sub(omitted_ids.iter().map(|id| id.size).sum());
         self.repository.catalog.missing_segments.extend(omitted_ids);

@@ -19,6 +19,14 @@ pub(super) fn run_in_parallel<T, E: Into<BackupError>>(
     run_within_limit(read_memory_limit().unwrap_or(u64::MAX), items, action)
 }
 
+/// Like [`run_in_parallel`], for items that need too little memory for any limit to matter.
+pub(super) fn run_on_all_threads<T>(
+    items: impl Iterator<Item = T> + Send,
+    action: impl Fn(T) -> Result<(), BackupError> + Sync,
+) -> Result<(), BackupError> {
+    run_within_limit(u64::MAX, items.map(Ok::<_, BackupError>), action)
+}
+
 fn run_within_limit<T, E: Into<BackupError>>(
     memory_limit_bytes: u64,
     items: impl Iterator<Item = Result<T, E>> + Send,

@@ -44,17 +44,23 @@ impl HeaderCopyBackend {
     /// Opens the database file at `path`, and opens or creates the copy at `copy_path`.
     pub(super) fn open(path: &Path, copy_path: &Path) -> io::Result<Self> {
         let backend = FileBackend::new(File::options().read(true).write(true).open(path)?);
-        let copy_file = File::options()
+        let copy_file = match File::options()
             .write(true)
-            .create(true)
-            .truncate(false)
+            .create_new(true)
             .mode(PRIVATE_FILE_MODE)
-            .open(copy_path)?;
-        // An offline command can run as root, and the replica as another user.
-        let (metadata, copy_metadata) = (path.metadata()?, copy_file.metadata()?);
-        if copy_metadata.uid() == 0 && metadata.uid() != 0 {
-            fchown(&copy_file, Some(metadata.uid()), Some(metadata.gid()))?;
-        }
+            .open(copy_path)
+        {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                File::options().write(true).open(copy_path)?
+            }
+            result => {
+                // An offline command can run as root, and the replica as another user. Without the capability for
+                // this call, the copy stays with its creator.
+                let (copy_file, metadata) = (result?, path.metadata()?);
+                let _ = fchown(&copy_file, Some(metadata.uid()), Some(metadata.gid()));
+                copy_file
+            }
+        };
         File::open(copy_path.with_file_name("."))?.sync_all()?;
         Ok(Self { backend, copy_file, state: CopyState::Unknown.into() })
     }
