@@ -577,3 +577,4 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break4-repairs-3 | other | `two_numeric_columns_are_refused` | [Open](bugs/break4-repairs-3-two-numeric-columns-are-refused.md) |
 | break4-repairs-4 | hang | `member_add_replaces_key_issued_for_entry` | [Open](bugs/break4-repairs-4-member-add-replaces-key-issued-for-entry.md) |
 | break4-repairs-5 | wrong | `python_export_skips_after_rollback_and_deletion` | [Open](bugs/break4-repairs-5-python-export-skips-after-rollback-and-deletion.md) |
+| break4-ledger-2 | hang | `slow_archive_starves_consumers` | [Open](bugs/break4-ledger-2-slow-archive-starves-consumers.md) |
