@@ -418,14 +418,14 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | clients1-8 | hang | `subscription_needs_archive_after_restart` | [Fixed](bugs/clients1-8-subscription-needs-archive.md) |
 | clients1-9 | other | `export_position_is_lost_after_idle_wait` | [Fixed](bugs/clients1-9-export-position-passes-restore-point.md) |
 | clients1-10 | other | `java_read_reports_past_outage` | [Fixed](bugs/clients1-10-java-read-reports-past-outage.md) |
-| clients1-11 | hang | `watch_never_completes_on_slow_link` | [Fixed](bugs/clients1-11-watch-on-slow-link.md) |
+| clients1-11 | hang | `watch_never_completes_on_slow_link` | [Open](bugs/clients1-11-watch-on-slow-link.md) |
 | clients1-12 | wrong | `statement_cursor_survives_rollback` | [Fixed](bugs/clients1-12-statement-cursor-survives-rollback.md) |
 | clients1-13 | other | `stopped_export_splits_op` | [Fixed](bugs/clients1-13-stopped-export-splits-op.md) |
 | core1-1 | wrong | `refused_append_is_reported_as_executed` | [Fixed](bugs/core1-1-refused-append-reported-as-executed.md) |
 | core1-2 | wrong | `intact_history_is_reported_as_lost` | [Fixed](bugs/core1-2-misreads-report-archive-as-lost.md) |
 | core1-3 | wrong | `history_of_paused_replica_is_reported_as_lost` | [Fixed](bugs/core1-3-history-of-paused-replica-reported-as-lost.md) |
 | core1-4 | wrong | `oversized_reply_discards_earlier_replies` | [Fixed](bugs/core1-4-oversized-reply-discards-earlier-replies.md) |
-| listed-reply-1 | hang | `reply_with_listed_set_diverges` | [Fixed](bugs/listed-reply-1-reply-with-listed-set-diverges.md) |
+| listed-reply-1 | hang | `reply_with_listed_set_diverges` | [Open](bugs/listed-reply-1-reply-with-listed-set-diverges.md) |
 | core1-5 | other | `backup_blocks_restart_of_stored_replica` | [Fixed](bugs/core1-5-backup-blocks-restart.md) |
 | core1-6 | other | `restored_cluster_reports_old_version` | [Fixed](bugs/core1-6-restored-cluster-reports-old-version.md) |
 | files-1 | wrong | `control_sum_misses_truncated_file` | [Fixed](bugs/files-1-cut-off-last-column.md) |
