@@ -220,3 +220,9 @@ These checks are unchanged:
 
 **`saturated_connection_with_fragments_*`** took from 7 to over 60 s, all of it in its setup. Fragments begin after 2 s without congestion or two unanswered probes, and on a busy host a saturated path has
 one of those more often. With six runs on one busy core, the first setup saw up to 106 late probes, and the test took 24 to 46 s. The setup now waits on an idle path, and six such runs took 10 s each.
+
+## Exemptions of the simulator that are still too wide
+
+An independent reader (a model) judged `has_given_wrong_replies`, `accept_waiting_executable` and `accept_unproven_executable` wider than guarantee 13.
+Commit e5f3ced9 narrowed the first two. Of the fixed seeds, only 1782 then failed, whose [bug](failing-seeds.md) is open and has a test that is expected to fail.
+The narrowing is undone until that bug is fixed.

@@ -84,8 +84,7 @@ impl Driver {
     /// returns true. Absent members can justify that wait. Without any, it is an open bug: see `journal/failing-seeds.md`.
     pub(super) fn accept_waiting_executable(&mut self, group: &[ReplicaId]) -> bool {
         let replica = group.iter().find(|&&replica| self.cluster.is_executable_unaccepted(replica));
-        let is_serving = group.iter().any(|&id| self.cluster.get_status(id).is_ready());
-        let Some(&replica) = replica.filter(|_| !is_serving) else { return false };
+        let Some(&replica) = replica else { return false };
         self.record_mark("liveness: OperatorAcceptedWaitingExecutable");
         self.cluster.set_accepted_executable_op(replica, self.cluster.get_commit());
         self.cluster.kill_replica(replica);

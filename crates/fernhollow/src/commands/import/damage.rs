@@ -227,7 +227,7 @@ impl<'a> DamageDetector<'a> {
         let (group, fraction) = unsigned_rest.split_once('.').unwrap_or((unsigned_rest, "0"));
         let is_number = is_digits(group.trim_start_matches('-')) && is_digits(fraction);
         let (amount, DamageOptions { decimals, decimal_mark, .. }) = (&record[index], self.options);
-        let joined_texts = (record.iter().skip(index + 1))
+        let mut joined_texts = (record.iter().skip(index + 1))
             .take_while(|cell| cell.starts_with(|character: char| character.is_ascii_digit()))
             .scan(amount.to_owned(), |joined_text, cell| {
                 joined_text.extend([",", cell]);
@@ -235,8 +235,7 @@ impl<'a> DamageDetector<'a> {
             });
         let first_text = format!("{amount},{rest}");
         let grouped_text = joined_texts
-            .filter(|joined_text| parse_number(joined_text.trim_end_matches('+'), '.').is_some())
-            .last();
+            .find(|joined_text| parse_number(joined_text.trim_end_matches('+'), '.').is_some());
         // Further zeros are decimals only if the file is known to have decimal commas.
         let has_decimal_comma =
             parse_number(first_text.trim_end_matches('+'), ',').is_some_and(|number| {
@@ -253,9 +252,7 @@ impl<'a> DamageDetector<'a> {
                 decimal_mark.is_none_or(|mark| !amount.contains(mark)) && text.contains(joined_text)
             });
         self.has_text |= !is_number;
-        let continuation =
-            joined_text.as_ref().map_or(rest, |joined_text| &joined_text[amount.len()..]);
-        let shape = usize::from(continuation.contains('.'));
+        let shape = usize::from(rest.contains('.'));
         match joined_text {
             Some(joined_text) => _ = self.split_amounts[shape].get_or_insert((line, joined_text)),
             None => self.has_other_number[shape] |= is_number,
