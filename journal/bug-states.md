@@ -580,3 +580,4 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break4-ledger-2 | hang | `slow_archive_starves_consumers` | [Open](bugs/break4-ledger-2-slow-archive-starves-consumers.md) |
 | break5-1 | wrong | `split_amount_before_fee_column_is_paid` | [Fixed](bugs/break5-1-split-amount-before-fee-column.md) |
 | break5-2 | other | `cost_centre_and_tax_are_refused` | [Fixed](bugs/break5-2-cost-centre-and-tax-are-refused.md) |
+| break5-3 | hang | `offline_backup_without_chown_blocks_upgrade` | [Open](bugs/break5-3-backup-without-chown-blocks-upgrade.md) |

@@ -5,4 +5,4 @@
 - **Cause:** The limit on threads also applied to the chunks, which the next checkpoint frees.
 - **Fix:** Chunks have at most 1 MiB, and are copied by eight threads under any limit.
 - **Test:** The reproduction `break4-ledger-1`.
-- **Cost:** None.
+- **Cost:** A backup of a ledger under a limit of 256 to 768 MiB peaks at 92 to 158 MiB instead of 79 to 105.
