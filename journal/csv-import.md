@@ -83,3 +83,43 @@ The payer's balance equalled the sum of the file each time.
 | The second design | 5.4, 5.4 and 7.6 s | 5.2, 6.2 and 5.5 s | 345 MiB |
 
 The difference is within the noise. Over a distant link, each batch of 8,000 rows now costs a round trip, which is not measured.
+
+## Split amounts
+
+### Problem
+
+An unquoted `1,234,567.89` has the right number of fields in a row that omits two cells. The check compared only the first of those cells with its column, and had been
+patched for six bugs.
+
+### Options
+
+| Option | Why not, or why |
+|---|---|
+| Refusing every row that has a second reading | It refuses ordinary files, such as one with whole amounts before a `code` of three digits. |
+| The shortest reading | It paid `1,234,567.89` as 1.00 before a `reference`. |
+| The longest reading, compared with the first column | It paid that amount before a column of fees, and refused a cost centre and a tax. |
+| Each cell of every reading, compared with its own column | Chosen. |
+
+A file is refused unless each cell of each reading is an ordinary value of its column. The evidence comes from cells that are part of no reading.
+
+| The cell | It is ordinary if |
+|---|---|
+| The first after the amount | Its column has no text, and has a number of its shape. A whole number needs no such number in a column that is read, nor does a round one such as 4100. |
+| A later whole number | Its column has a whole number, is read, or has no text. |
+| A later number with a fraction | Its column has a number with a fraction. |
+| The amount, in a reading that ends with a fraction | The other amounts do not all have a fixed number of decimals, as `500.00` has. |
+
+The first cell keeps the earlier rule, so each file that was refused is still refused. That rule is not used for later cells, because it would refuse `50,10,123` under
+`amount,code,reference` whenever another reference is text.
+
+### Cost
+
+`reproductions/files/split_amount_corpus.py` generated 40,000 files with 1 to 100 rows, eight notations and up to four further columns, and gave each to both builds.
+
+| Files | Both builds refuse | Only the new one refuses | Only the old one refuses | Both accept |
+|---|---|---|---|---|
+| 20,000 with a split amount | 13,962 | 1,267 | 0 | 4,771 |
+| 20,000 intact | 1,255 | 12 | 0 | 18,733 |
+
+The corpus is dense in ambiguous cells, so these are not the rates of real files. In a sample of about 100 small split files that both builds accept, the parts landed in columns
+of similar numbers, no other row showed what the column has, or the amount had a padded decimal comma such as `12,5000`. Only `--control-sum` detects those.

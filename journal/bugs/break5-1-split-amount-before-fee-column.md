@@ -5,4 +5,4 @@
 - **Cause:** The fix of break4-repairs-2 compared the last part of the amount with the column of its second part.
 - **Fix:** That fix is undone.
 - **Test:** The reproduction `break5-1`.
-- **Cost:** break4-repairs-2 is open again.
+- **Cost:** break4-repairs-2 needed another fix.

@@ -89,6 +89,11 @@ fn split_amount_and_stray_quotes_are_refused() {
                 "lines that resemble rows",
             ),
             (
+                "--decimals 2",
+                "from,to,amount,memo\n1,2,7,rent\n1,2,1234,5600\n",
+                "1234,5600 may be",
+            ),
+            (
                 "--decimals 2 --decimal-mark ,",
                 "from,to,amount,memo\n1,2,7,rent\n1,2,1234,5600\n",
                 "1234,5600 may be",
@@ -119,6 +124,38 @@ fn split_amount_and_stray_quotes_are_refused() {
             ("", "from,to,amount,code\n1,2,1,234\n", 1),
             ("", "from,to,amount,address\n1,2,4,\"Ann Lee\n12, Main St, 83701\"\n", 4),
         ],
+    );
+}
+
+#[test]
+fn each_cell_of_a_split_amount_is_compared_with_its_column() {
+    let build_file = |columns: &str, [first_row, second_row]: [&str; 2]| {
+        format!("from,to,amount,{columns}\n1,2,{first_row}\n1,2,{second_row}\n")
+    };
+    let refused_files = [
+        ("reference,memo", ["500,7001,rent", "1,234,567.89"]),
+        ("reference,memo", ["500,7001,", "1,234,567.89"]),
+        ("reference,memo", ["500,7001,rent", "1,234,567"]),
+        ("code,reference", ["500,7,7001", "1,23,456.78"]),
+        ("fee,memo", ["500,2.50,rent", "1,234,567.89"]),
+        ("memo", ["500.00,rent", "1234,5600"]),
+        ("fee", ["500.00,2.50", "1,234.56"]),
+        ("centre,tax", ["500.00,410,95.00", "1,234,567.89"]),
+    ]
+    .map(|(columns, rows)| (build_file(columns, rows), format!("line 3: {} may be", rows[1])));
+    let accepted_files = [
+        ("centre,tax", ["7000,410,1330.00", "800,410,152.00"], 780_000),
+        ("centre,tax", ["7000,410,\"1,330.00\"", "800,410,152.00"], 780_000),
+        ("code,centre", ["500,100,410", "800,100,420"], 130_000),
+        ("code,reference", ["500,10,INV-7", "50,10,123"], 55_000),
+        ("tax", ["99.5,18.91", "801,152.19"], 90_050),
+        ("centre", ["500,4100", "750,4200"], 125_000),
+        ("reference", ["7.5,INV-7", "1234,5600"], 124_150),
+    ]
+    .map(|(columns, rows, expected)| (build_file(columns, rows), expected));
+    check_transfers(
+        &refused_files.each_ref().map(|(file, expected)| ("--decimals 2", &**file, &**expected)),
+        &accepted_files.each_ref().map(|(file, expected)| ("--decimals 2", &**file, *expected)),
     );
 }
 

@@ -5,6 +5,7 @@ use anyhow::{bail, ensure};
 use csv::StringRecord;
 
 use super::columns::{Header, Schema};
+use super::splits::SplitDetector;
 use super::values::{is_digits, parse_number, strip_formula};
 use crate::commands::parse_id;
 
@@ -27,12 +28,8 @@ pub(super) struct DamageDetector<'a> {
     amount_index: Option<usize>,
     /// The decimal mark of the latest amount that had all decimals.
     decimal_mark: Option<u8>,
-    /// The first rows whose amount may continue in the next column: with a whole number, and with a fraction.
-    split_amounts: [Option<(u64, String)>; 2],
-    /// Whether that column has a number of each of those shapes that cannot continue its amount.
-    has_other_number: [bool; 2],
-    /// Whether that column has a value that is no number.
-    has_text: bool,
+    /// It is `None` if no comma can split an amount, or if an option vouches for the sum.
+    split_detector: Option<SplitDetector>,
     /// The index of the column after the last required one. A missing cell moves its value into that one.
     following_index: usize,
     /// The field count and the line of the first row with the fewest fields, without those that may have moved.
@@ -65,16 +62,18 @@ impl<'a> DamageDetector<'a> {
         delimiter: u8,
         options: DamageOptions,
     ) -> Self {
+        let amount_index = schema.amount.and_then(|column| header.find_index(column));
+        let may_be_split = delimiter == b',' && !options.assumes_intact && !options.has_control_sum;
         Self {
             header,
             schema,
             delimiter,
             options,
-            amount_index: schema.amount.and_then(|column| header.find_index(column)),
+            amount_index,
             decimal_mark: None,
-            split_amounts: [None, None],
-            has_other_number: [false; 2],
-            has_text: false,
+            split_detector: amount_index.filter(|_| may_be_split).map(|index| {
+                SplitDetector::new(header, index, options.decimals, options.decimal_mark)
+            }),
             following_index: (schema.required.iter())
                 .filter_map(|column| header.find_index(column))
                 .max()
@@ -132,8 +131,8 @@ impl<'a> DamageDetector<'a> {
         self.decimal_mark =
             amount_index.and_then(|index| self.find_decimal_mark(&record[index])).or(decimal_mark);
         self.check_quoted_lines(text, 1)?;
-        if !self.is_sum_trusted() {
-            self.note_split_amount(line, record, text);
+        if let Some(detector) = &mut self.split_detector {
+            detector.add_row(line, record, text);
         }
         let is_number = |cell| {
             ['.', ','].into_iter().any(|mark| parse_number(strip_formula(cell), mark).is_some())
@@ -219,46 +218,6 @@ impl<'a> DamageDetector<'a> {
         Ok(())
     }
 
-    /// An unquoted `1,234.56` or `12,50` has the right number of fields in a row that omits its last column.
-    fn note_split_amount(&mut self, line: u64, record: &StringRecord, text: &str) {
-        let Some(index) = self.amount_index.filter(|_| self.delimiter == b',') else { return };
-        let Some(rest) = record.get(index + 1).filter(|rest| !rest.is_empty()) else { return };
-        let unsigned_rest = rest.trim_end_matches(['-', '+', ')']);
-        let (group, fraction) = unsigned_rest.split_once('.').unwrap_or((unsigned_rest, "0"));
-        let is_number = is_digits(group.trim_start_matches('-')) && is_digits(fraction);
-        let (amount, DamageOptions { decimals, decimal_mark, .. }) = (&record[index], self.options);
-        let mut joined_texts = (record.iter().skip(index + 1))
-            .take_while(|cell| cell.starts_with(|character: char| character.is_ascii_digit()))
-            .scan(amount.to_owned(), |joined_text, cell| {
-                joined_text.extend([",", cell]);
-                Some(joined_text.clone())
-            });
-        let first_text = format!("{amount},{rest}");
-        let grouped_text = joined_texts
-            .find(|joined_text| parse_number(joined_text.trim_end_matches('+'), '.').is_some());
-        // Further zeros are decimals only if the file is known to have decimal commas.
-        let has_decimal_comma =
-            parse_number(first_text.trim_end_matches('+'), ',').is_some_and(|number| {
-                number.fraction.len() <= decimals
-                    && (decimal_mark == Some(',')
-                        || rest.bytes().filter(u8::is_ascii_digit).count() <= decimals)
-            });
-        // As decimals, zeros would not change the amount, so they are evidence of neither reading.
-        if grouped_text.is_none() && has_decimal_comma && rest.bytes().all(|byte| byte == b'0') {
-            return;
-        }
-        let joined_text =
-            grouped_text.or(has_decimal_comma.then_some(first_text)).filter(|joined_text| {
-                decimal_mark.is_none_or(|mark| !amount.contains(mark)) && text.contains(joined_text)
-            });
-        self.has_text |= !is_number;
-        let shape = usize::from(rest.contains('.'));
-        match joined_text {
-            Some(joined_text) => _ = self.split_amounts[shape].get_or_insert((line, joined_text)),
-            None => self.has_other_number[shape] |= is_number,
-        }
-    }
-
     /// Checks what depends on all `row_count` rows.
     pub(super) fn check_file(&self, row_count: usize) -> anyhow::Result<()> {
         // Balances, unlike transfers, can add up to zero.
@@ -281,20 +240,14 @@ impl<'a> DamageDetector<'a> {
             is_shift_excluded || min_field_count >= self.max_field_count,
             "line {line}: it has fewer fields than the header or another row, so a number may have moved into another column; add its empty fields, or, if the file is intact, pass {options}"
         );
-        // A whole number is an ordinary value of each column that is read.
-        let is_read = self
-            .amount_index
-            .is_some_and(|index| self.header.find_column_name(index + 1).is_some());
-        let has_numbers = [self.has_other_number[0] || is_read, self.has_other_number[1]];
-        for (split_amount, has_numbers) in self.split_amounts.iter().zip(has_numbers) {
-            if let Some((line, amount)) =
-                split_amount.as_ref().filter(|_| self.has_text || !has_numbers)
-            {
-                bail!(
-                    "line {line}: {amount} may be one amount; quote it, or, {}",
-                    self.describe_override()
-                );
-            }
+        let detector = self.split_detector.as_ref();
+        if let Some((line, amount)) =
+            detector.and_then(|detector| detector.find_split_amount(self.header))
+        {
+            bail!(
+                "line {line}: {amount} may be one amount; quote it, or, {}",
+                self.describe_override()
+            );
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ mod decisions;
 mod file;
 mod matching;
 mod report;
+mod splits;
 mod submission;
 mod table;
 mod values;
