@@ -573,8 +573,8 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break3-replay-7 | other | `large_reply_stalls_executor` | [Fixed](bugs/break3-replay-7-large-reply-stalls-executor.md) |
 | break4-ledger-1 | hang | `backup_under_memory_limit_misses_checkpoints` | [Fixed](bugs/break4-ledger-1-backup-under-memory-limit-misses-checkpoints.md) |
 | break4-repairs-1 | hang | `root_replica_without_chown_cannot_open_store` | [Fixed](bugs/break4-repairs-1-root-replica-without-chown.md) |
-| break4-repairs-2 | wrong | `split_amount_with_two_commas_is_paid` | [Open](bugs/break4-repairs-2-split-amount-with-two-commas.md) |
-| break4-repairs-3 | other | `two_numeric_columns_are_refused` | [Open](bugs/break4-repairs-3-two-numeric-columns-are-refused.md) |
+| break4-repairs-2 | wrong | `split_amount_with_two_commas_is_paid` | [Fixed](bugs/break4-repairs-2-split-amount-with-two-commas.md) |
+| break4-repairs-3 | other | `two_numeric_columns_are_refused` | [Open, no fix is possible](bugs/break4-repairs-3-two-numeric-columns-are-refused.md) |
 | break4-repairs-4 | hang | `member_add_replaces_key_issued_for_entry` | [Open](bugs/break4-repairs-4-member-add-replaces-key-issued-for-entry.md) |
 | break4-repairs-5 | wrong | `python_export_skips_after_rollback_and_deletion` | [Open](bugs/break4-repairs-5-python-export-skips-after-rollback-and-deletion.md) |
 | break4-ledger-2 | hang | `slow_archive_starves_consumers` | [Open](bugs/break4-ledger-2-slow-archive-starves-consumers.md) |
