@@ -52,6 +52,7 @@ committed entry, but a run ends at its first violation. Any change of the schedu
 | 247299; inferred: 80099, 108749, 142999, 169899 | The check: the links had room for heartbeats of twice their encoded size, so they carried more than the capacity from which the bound on admitted bytes follows. With 500 bytes for each, none of 100 schedules fails, against 43 of 200. | `windows_do_not_admit_a_backlog_at_several_entry_points` |
 | 635179 | [A lost write left the file of a deleted segment](bugs/segment-files-below-saved-bound.md) | `file_of_a_deleted_segment_below_the_saved_bound_is_freed` |
 | 9010461 | [A transfer never fetched the mirror of a lost node](bugs/seed-9010461-transfer-ignores-mirror-of-node.md) | `transfer_reads_the_copy_of_a_node_whose_loss` |
+| 1782 | [A replication quorum refuted the confirmation by a majority](bugs/seed-1782-changed-executable-blocks-peers.md) | `changed_executable_with_an_older_checkpoint_does_not_block_its_unchanged_peers` |
 
 ## Open
 
@@ -60,7 +61,6 @@ The scripts are expected to fail.
 | Seeds | Cause | Script |
 |---|---|---|
 | 8020730 of release 0.2.0 | [No replica recomputes a chunk from its whole log](bugs/seed-8020730-transfer-replaces-recomputing-replay.md) | `chunk_without_an_intact_copy_is_recomputed_from_a_whole_log` |
-| 1782, 2178, which pass only with an operator's consent | [A changed executable waits for ever](bugs/seed-1782-changed-executable-blocks-peers.md) | `changed_executable_with_an_older_checkpoint_does_not_block_its_unchanged_peers` |
 | 9017137 | The check: the only checkpoint is that of a nondeterministic standby, and the three other members have erased disks that compute another one. Nothing shows which is right, so all wait, but the driver requires progress. | None |
 | 760199 | Inferred: an entry point keeps sending bodies to a backup that trails, and queues 1.15 s of them. | None. Its parameters pass with 100 other schedules. |
 | 18999; inferred from their parameters: 29199, 100849, 208399, 228549, 247749, 251199, 9001649 | A grant counts against the entry point's limit for two target latencies while its request is in transit. With 12 to 16 clients whose requests take about 0.3 s on their own links, and exceed two ranges, the goodput is 38% to 58% of those links' rate. By Little's law, such clients together get at most two ranges in each target latency, which is about 10 MB/s with the defaults. Counting a grant for one target latency would lift that, but would also grant more than a shared narrow link carries, which the entry point cannot tell apart. | `credit_saturates_the_narrow_links_of_many_clients`. `credit_uses_half_of_the_narrow_links_of_many_clients` limits the loss. |

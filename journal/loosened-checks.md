@@ -190,8 +190,8 @@ These repairs outdate the rows above that name the same check.
 
 | Check | Repair |
 |---|---|
-| Seeds | Every seed below 10^12 checks replays and takes idle checkpoints, also with nondeterminism, overload and full disks. 1,000 further fixed seeds run as the plain log. Changed logic and nondeterminism remain in separate seeds, because peers that differ prove nothing about a replay. |
-| The simulator's consent | A revert has no consent in advance, and `UncheckedReplay` is tolerated only if the directory records another executable. A third of the seeds also change to compatible executables. That found [a hang](bugs/seed-1782-changed-executable-blocks-peers.md), which the driver still excuses. |
+| Seeds | Every seed below 10^12 checks replays and takes idle checkpoints, also with nondeterminism, overload and full disks. 3,400 further fixed seeds run as the plain log. Changed logic and nondeterminism remain in separate seeds, because peers that differ prove nothing about a replay. |
+| The simulator's consent | A revert has no consent in advance, and `UncheckedReplay` is tolerated only if the directory records another executable. A third of the seeds also change to compatible executables. That found [a hang](bugs/seed-1782-changed-executable-blocks-peers.md), which is fixed. |
 | Progress beside erased disks | One new exemption follows guarantee 13. If at most half of all voters run with an unchanged executable, and an absent or erased one may have run another, they may wait for the consent. Seed 2503 met that. Progress is required after the consent. |
 | The simulator's `overload.rs` | The links have room for 500 bytes per heartbeat, and the largest had 487. Three of its four expected failures were errors of the check, and a second test limits the fourth. |
 | An eviction ended the check of an abandoned session | It still does, but the fixed seeds must now reach a real expiry. |
@@ -221,8 +221,15 @@ These checks are unchanged:
 **`saturated_connection_with_fragments_*`** took from 7 to over 60 s, all of it in its setup. Fragments begin after 2 s without congestion or two unanswered probes, and on a busy host a saturated path has
 one of those more often. With six runs on one busy core, the first setup saw up to 106 late probes, and the test took 24 to 46 s. The setup now waits on an idle path, and six such runs took 10 s each.
 
-## Exemptions of the simulator that are still too wide
+## Narrowed exemptions of the simulator
 
 An independent reader (a model) judged `has_given_wrong_replies`, `accept_waiting_executable` and `accept_unproven_executable` wider than guarantee 13.
-Commit e5f3ced9 narrowed the first two. Of the fixed seeds, only 1782 then failed, whose [bug](failing-seeds.md) is open and has a test that is expected to fail.
-The narrowing is undone until that bug is fixed.
+All three are narrowed. Of the fixed seeds, only 1782 then failed, whose [bug](bugs/seed-1782-changed-executable-blocks-peers.md) is fixed.
+
+| Exemption | It no longer applies |
+|---|---|
+| `has_given_wrong_replies` | To changed logic, which must not leave a checksum of its replies. |
+| `accept_waiting_executable` | While any recovered replica answers. |
+| `accept_unproven_executable` | If any recovered replica has finished its check, is still comparing its replies, has the consent, or reports that most voters ran its executable. A refused start with changed logic no longer counts as another executable. |
+
+One of the first 5,000 seeds used each of the last two, both beside an absent member.

@@ -1,13 +1,10 @@
-# Seed 1782: a changed executable waits for ever instead of stopping
+# Seed 1782: a changed executable waited for ever beside its unchanged peers
 
-This bug is open. It stops the cluster until the operator acts, and loses no data.
-
-- **Found by:** The simulator, once its seeds changed executables and gave no consent in advance. Five of the first 5,000 seeds met such a wait, two of them with every member running.
-- **Symptom:** After a crash of all replicas, every member runs, but none answers or stops. The changed replica may report `ApplyStalled` instead of `ReplayCheck`.
-- **Cause:** In seed 1782, a quorum needs the zone of the changed replica, whose checkpoint is older. Its peers wait until it has saved their checkpoint. It saves none on its
-  way there, and fetches theirs only from a peer that has finished. In seed 2178, the other two voters were erased. The changed replica does not stop with `UncheckedReplay`, because
-  a report about a boot's log counts only at the same checkpoint.
-- **Remedy:** `protocol.accepted_executable_op` on the changed replica ends the wait in all five seeds. The driver now gives that consent after 1,000 suspicion timeouts without progress,
-  and records the mark `OperatorAcceptedWaitingExecutable`.
-- **Not fixed, because:** Each rule in the cycle keeps an unconfirmed state from being saved or copied. No fix was attempted.
-- **Test:** `changed_executable_with_an_older_checkpoint_does_not_block_its_unchanged_peers`, which is expected to fail.
+- **Found by:** The simulator, once its seeds changed executables and gave no consent in advance.
+- **Symptom:** After a crash of all replicas, every member ran, but the changed replica never became ready, and its peers waited for it.
+- **Cause:** A majority of the members confirms a checkpoint, but a restarted replica discarded that stored confirmation unless a replication quorum could have the checkpoint.
+  With uneven zones, or with a standby in that majority, every replication quorum can include the changed replica. Its checkpoint was older, and it saves none on its way to theirs.
+- **Fix:** The directories refute a confirmation only if neither a replication quorum nor a majority of the members can have the checkpoint. The changed replica then fetches it.
+- **Test:** `replay::changed_executable_with_an_older_checkpoint_does_not_block_its_unchanged_peers`, and the seed, now that the driver gives no consent while a peer answers.
+- **Cost and limits:** None was measured. In seed 2178, the other two voters were erased, and the changed replica waited for the consent instead of stopping with `UncheckedReplay`,
+  because a report about a boot's log counts only at the same checkpoint. That remains. The consent or the previous executable is needed either way.

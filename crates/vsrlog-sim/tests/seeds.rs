@@ -4,7 +4,7 @@ use vsrlog_core::TraceEvent;
 use vsrlog_sim::{FIRST_PLAIN_LOG_SEED, Summary, Verbosity, check_seeds, run_seed};
 
 const SEED_COUNT: u64 = 5000;
-const PLAIN_LOG_SEED_COUNT: u64 = 1000;
+const PLAIN_LOG_SEED_COUNT: u64 = 3400;
 
 fn assert_seeds_pass(first_seed: u64, seed_count: u64) -> Summary {
     let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));

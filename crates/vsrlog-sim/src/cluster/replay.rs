@@ -1,5 +1,6 @@
 //! Binaries with changed logic, and the check that their replay reaches neither a client nor the disk.
 
+use vsrlog_core::message::{ExecutableState, ReplayStage};
 use vsrlog_core::storage::{StoredState, WriteOperation};
 use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_core::{Action, ProtocolConfig, TraceEvent};
@@ -21,13 +22,15 @@ impl Host {
     ) {
         config.executable_id =
             if has_changed_logic { CHANGED_EXECUTABLE_ID } else { self.executable_id };
-        self.has_run_other_executable |= config.executable_id != 1;
+        self.has_run_other_executable |= !has_changed_logic && config.executable_id != 1;
         // An operator consents only to a binary with the original logic.
         config.accepted_executable_op =
             if has_changed_logic { 0 } else { self.accepted_executable_op };
         if !has_changed_logic {
             config.accepted_replay_op = config.accepted_replay_op.max(self.accepted_replay_op);
         }
+        self.has_consent = config.accepted_executable_op.max(config.accepted_replay_op)
+            > stored.checkpoint.head.op.0;
         self.needs_consent = ![0, config.executable_id]
             .contains(&stored.durable_state.executable.id)
             && config.accepted_executable_op <= stored.checkpoint.head.op.0;
@@ -56,6 +59,15 @@ impl Cluster {
     /// Returns whether `replica` runs a changed executable without consent, and has not finished the check of its replay.
     pub(crate) fn is_executable_unaccepted(&self, replica: ReplicaId) -> bool {
         self.hosts[replica.to_index()].needs_consent && !self.is_executable_recorded(replica)
+    }
+
+    /// Returns whether `replica` is checking its replay without the consent, and has not stored that most voters ran its
+    /// executable when its log received the requests.
+    pub(crate) fn is_replay_unproven(&self, replica: ReplicaId) -> bool {
+        let Host { has_consent, replay_report, .. } = &self.hosts[replica.to_index()];
+        !has_consent
+            && replay_report.stage == ReplayStage::CheckingState
+            && replay_report.executable != ExecutableState::Majority
     }
 
     pub(crate) fn has_run_other_executable(&self) -> bool {

@@ -81,10 +81,11 @@ impl Driver {
     }
 
     /// If a replica of `group` waits with a changed executable instead of stopping, stops it, gives it the consent and
-    /// returns true. Absent members can justify that wait. Without any, it is an open bug: see `journal/failing-seeds.md`.
+    /// returns true. Guarantee 13 allows that wait only while no peer answers.
     pub(super) fn accept_waiting_executable(&mut self, group: &[ReplicaId]) -> bool {
         let replica = group.iter().find(|&&replica| self.cluster.is_executable_unaccepted(replica));
-        let Some(&replica) = replica else { return false };
+        let is_serving = group.iter().any(|&id| self.cluster.get_status(id).is_ready());
+        let Some(&replica) = replica.filter(|_| !is_serving) else { return false };
         self.record_mark("liveness: OperatorAcceptedWaitingExecutable");
         self.cluster.set_accepted_executable_op(replica, self.cluster.get_commit());
         self.cluster.kill_replica(replica);
@@ -92,18 +93,18 @@ impl Driver {
     }
 
     /// If guarantee 13 lets `group` wait for the consent, stops it, gives it that and returns true. At most half of all
-    /// voters must be in it with an unchanged executable, and an absent or erased one may have run another.
+    /// voters must be in it with an unchanged executable, and an absent or erased one may have run another. No replica
+    /// of `group` may have finished its check, or have the evidence or the consent to do so.
     pub(super) fn accept_unproven_executable(&mut self, group: &[ReplicaId]) -> bool {
         let cluster = &mut self.cluster;
         let voters = cluster.get_membership().get_voters();
         let (unchanged, other): (Vec<_>, Vec<_>) = (voters.iter().filter(|id| group.contains(id)))
             .partition(|&id| cluster.is_executable_recorded(id));
         let has_absent_voter = unchanged.len() + other.len() < voters.count_replicas();
-        let may_wait = cluster.get_options().protocol.checks_replay
-            && !other.is_empty()
+        let may_wait = !other.is_empty()
             && 2 * unchanged.len() <= voters.count_replicas()
             && (has_absent_voter || cluster.has_run_other_executable())
-            && group.iter().all(|&id| !cluster.get_status(id).is_ready())
+            && group.iter().all(|&id| cluster.is_replay_unproven(id))
             && cluster.get_coverage().count_mark(UNPROVEN_EXECUTABLE_MARK) < 2;
         if may_wait {
             for &replica in group {

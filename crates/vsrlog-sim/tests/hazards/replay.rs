@@ -850,27 +850,28 @@ fn wrong_minority_does_not_answer_after_a_timeout_without_an_upgrade() {
     assert!(!cluster.run_until(30 * SECOND, is_minority_ready), "{cluster}");
 }
 
-/// A and C are in one zone, so their checkpoint is confirmed only once B has it. But B saves no checkpoint on its way
-/// there until one of them has finished.
+/// A and C are a majority of the members, but every replication quorum includes B, which saves no checkpoint on its way
+/// to theirs.
 #[test]
-#[should_panic(expected = "every replica runs, and none answers or stops")]
 fn changed_executable_with_an_older_checkpoint_does_not_block_its_unchanged_peers() {
-    let options = ClusterOptions { zones: vec![0, 1, 0], ..create_options(3) };
-    let (mut cluster, client) = start_with_options(options.with_checkpoints());
-    cluster.commit_checkpoint(client, &[A, B, C]);
-    cluster.stall_stage(B, Stage::Checkpoint);
-    (0..3).for_each(|_| _ = cluster.commit_checkpoint(client, &[A, C]));
-    [A, B, C].into_iter().for_each(|replica| cluster.crash_replica(replica));
-    cluster.resume_stage(B, Stage::Checkpoint);
-    cluster.set_executable_id(B, UPGRADED_EXECUTABLE_ID);
+    for (zones, has_standby) in [(vec![0, 1, 0], false), (vec![0, 1, 2], true)] {
+        let options = ClusterOptions { zones, ..create_options(3) };
+        let (mut cluster, client) = start_with_options(options.with_checkpoints());
+        if has_standby {
+            cluster.commit_membership(&[A, B], &[C]);
+        }
+        cluster.commit_checkpoint(client, &[A, B, C]);
+        cluster.stall_stage(B, Stage::Checkpoint);
+        (0..3).for_each(|_| _ = cluster.commit_checkpoint(client, &[A, C]));
+        [A, B, C].into_iter().for_each(|replica| cluster.crash_replica(replica));
+        cluster.resume_stage(B, Stage::Checkpoint);
+        cluster.set_executable_id(B, UPGRADED_EXECUTABLE_ID);
 
-    [A, B, C].into_iter().for_each(|replica| cluster.restart_replica(replica));
+        [A, B, C].into_iter().for_each(|replica| cluster.restart_replica(replica));
 
-    let has_result = |cluster: &Cluster| {
-        [A, B, C].into_iter().any(|id| !cluster.is_running(id) || cluster.get_status(id).is_ready())
-    };
-    assert!(
-        cluster.run_until(120 * SECOND, has_result),
-        "every replica runs, and none answers or stops\n{cluster}"
-    );
+        let are_all_ready =
+            |cluster: &Cluster| [A, B, C].into_iter().all(|id| cluster.get_status(id).is_ready());
+        assert!(cluster.run_until(120 * SECOND, are_all_ready), "{cluster}");
+        assert_all_respond(&mut cluster, client);
+    }
 }

@@ -10,7 +10,7 @@ use crate::replica::context::{LogContext, StepContext};
 use crate::replica::state::StateManager;
 use crate::replica::state::replay_check::{ReplayDecision, ReplayInputs};
 use crate::storage::{ExecutableRecord, StoredReplyMark, StoredState};
-use crate::types::{Instant, OpNumber};
+use crate::types::{Instant, OpNumber, ReplicaId};
 
 /// The time between two saves of a changing checksum. It is random, so that the replicas of a quorum do not
 /// write their superblocks at the same time.
@@ -150,6 +150,7 @@ impl StateManager {
         let commit = context.consensus.get_known_commit();
         // Any op that the primary had assigned at the recovery may have been answered before this boot.
         let is_commit_current = primary_head_op.is_none_or(|op| commit >= op);
+        let max_quorum_saved_op = self.find_quorum_checkpoint_op(context, OpNumber(u64::MAX));
         let inputs = ReplayInputs {
             now,
             config: context.config,
@@ -167,7 +168,8 @@ impl StateManager {
             saved_op: context.consensus.get_log().get_checkpoint().head.op,
             own_confirmed_op: self.determinism.get_confirmed_op(),
             min_quorum_saved_op: self.find_quorum_checkpoint_op(context, OpNumber(0)),
-            max_quorum_saved_op: self.find_quorum_checkpoint_op(context, OpNumber(u64::MAX)),
+            max_quorum_saved_op,
+            max_confirmed_op: max_quorum_saved_op.max(self.find_max_majority_saved_op(context)),
             written: self.checkpoints.find_uncompared(),
             is_transferring: self.state_transfer.is_active(),
             is_out_of_memory: self.is_apply_out_of_memory(),
@@ -176,11 +178,29 @@ impl StateManager {
         self.replay_check.decide_step(context, &inputs)
     }
 
-    /// Returns the highest op that the checkpoints of a replication quorum cover. Those of the peers that this process
-    /// has never heard are at `unknown_op`, and those that an erased directory has lost are too.
+    /// Returns the highest op that the checkpoints of a replication quorum cover.
     fn find_quorum_checkpoint_op(&self, context: &StepContext, unknown_op: OpNumber) -> OpNumber {
-        let get_op = |op: OpNumber, is_erased| if is_erased { op.max(unknown_op) } else { op };
-        let peer_ops = context.iter_other_replicas().map(|id| {
+        let ops = self.iter_checkpoint_ops(context, unknown_op);
+        context.consensus.get_membership().find_replicated_value(ops)
+    }
+
+    /// Returns the highest op that the checkpoints of more than half of the members may cover.
+    fn find_max_majority_saved_op(&self, context: &StepContext) -> OpNumber {
+        let mut ops: Vec<_> =
+            self.iter_checkpoint_ops(context, OpNumber(u64::MAX)).map(|(_, op)| op).collect();
+        ops.sort_unstable();
+        ops[(ops.len() - 1) / 2]
+    }
+
+    /// Iterates over the op of each member's checkpoint. Those of the peers that this process has never heard are at
+    /// `unknown_op`, and those that an erased directory has lost are too.
+    fn iter_checkpoint_ops(
+        &self,
+        context: &StepContext,
+        unknown_op: OpNumber,
+    ) -> impl Iterator<Item = (ReplicaId, OpNumber)> {
+        let get_op = move |op: OpNumber, is_erased| if is_erased { op.max(unknown_op) } else { op };
+        let peer_ops = context.iter_other_replicas().map(move |id| {
             let heartbeat = context.peers.iter_last_heartbeats().find(|&(sender, _)| sender == id);
             let op = heartbeat.map_or(unknown_op, |(_, heartbeat)| {
                 let is_erased = heartbeat.replay.executable == ExecutableState::Erased;
@@ -190,7 +210,7 @@ impl StateManager {
         });
         let own_op = context.consensus.get_log().get_checkpoint().head.op;
         let own = (context.id, get_op(own_op, self.replay_check.is_erased()));
-        context.consensus.get_membership().find_replicated_value(peer_ops.chain([own]))
+        peer_ops.chain([own])
     }
 
     /// Records the running executable. This follows the check, so that a refused one is never recorded.

@@ -85,6 +85,9 @@ pub(super) struct ReplayInputs<'a> {
     /// The bounds of the highest op that the checkpoints of a replication quorum cover.
     pub(super) min_quorum_saved_op: OpNumber,
     pub(super) max_quorum_saved_op: OpNumber,
+    /// The upper bound of a confirmed op. A majority of the members also confirms a checkpoint, and with uneven zones
+    /// or standbys it need not include a replication quorum.
+    pub(super) max_confirmed_op: OpNumber,
     /// The checkpoint that is written and not saved, and its digest.
     pub(super) written: Option<(CheckpointDescriptor, u64)>,
     pub(super) is_transferring: bool,
@@ -101,14 +104,14 @@ impl ReplayInputs<'_> {
         let peer_ops = (self.last_heartbeats.iter())
             .map(|heartbeat| (heartbeat.checkpoint.head.op, get_confirmed_op(heartbeat)));
         (peer_ops.chain([(self.saved_op, self.own_confirmed_op)]))
-            .filter(|&(op, confirmed_op)| op <= confirmed_op.min(self.max_quorum_saved_op))
+            .filter(|&(op, confirmed_op)| op <= confirmed_op.min(self.max_confirmed_op))
             .fold(self.min_quorum_saved_op, |max_op, (op, _)| max_op.max(op))
     }
 
     /// Returns whether a peer answers clients from a state that descends from a confirmed checkpoint at `op` or later.
     /// Its latest checkpoint may remain unconfirmed until this replica is ready.
     fn is_served_by_peer(&self, op: OpNumber) -> bool {
-        op <= self.max_quorum_saved_op
+        op <= self.max_confirmed_op
             && self.recent_heartbeats.iter().any(|heartbeat| {
                 heartbeat.replay.stage == ReplayStage::Finished && get_confirmed_op(heartbeat) >= op
             })
@@ -430,7 +433,7 @@ impl ReplayCheck {
     /// Returns whether the state may descend from the checkpoint of a wrong minority.
     fn is_boot_checkpoint_unconfirmed(&self, inputs: &ReplayInputs<'_>) -> bool {
         let op = self.boot_checkpoint_op;
-        if op <= inputs.own_confirmed_op.min(inputs.max_quorum_saved_op) {
+        if op <= inputs.own_confirmed_op.min(inputs.max_confirmed_op) {
             return false;
         }
         // `determinism` compares the checkpoints at `op` once they are restored, and the replay compares a later one.
