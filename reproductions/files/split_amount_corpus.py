@@ -2,7 +2,7 @@
 """Compares two builds on generated files of transfers. In half of them, an unquoted comma splits an amount.
 
 Usage: split_amount_corpus.py OLD_BINARY NEW_BINARY [FILE_COUNT]. The exit code is 1 if only the new build accepts a split amount.
-It needs no cluster, because an import checks its file before it reads its configuration.
+It needs no cluster, because an import reports an invalid file instead of a missing configuration.
 """
 
 import collections

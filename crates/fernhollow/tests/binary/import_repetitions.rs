@@ -1,5 +1,6 @@
 //! Repetitions of `fernhollow import` with edited files, after faults, and after release 0.2.0.
 
+use std::io::Write;
 use std::process::{Child, Command, Output, Stdio};
 
 use fernhollow::{
@@ -260,6 +261,30 @@ fn corrected_file_fences_a_running_import_with_and_without_guards() {
         process.resume_to_end();
         assert_eq!(["3", "4"].map(|id| cluster.get_balance(id)), [200, 10_000]);
     }
+}
+
+#[test]
+fn command_that_read_its_file_before_a_later_import_pays_no_removed_row() {
+    let (cluster, _clock, _processes) = start_cluster();
+    let content = "from,to,amount\n1,3,1\n";
+    for (name, other_row, expected_code) in [("edited", "1,4,1\n", 1), ("unchanged", "", 0)] {
+        let arguments = format!("transfers --name {name}");
+        let mut command = cluster.build_client_command(&format!("import {arguments} /dev/stdin"));
+        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        // The empty lines exceed the pipe's capacity, so this returns while the command reads its file.
+        let first_content = format!("{content}{other_row}{}", "\n".repeat(2 << 20));
+        child.stdin.as_mut().unwrap().write_all(first_content.as_bytes()).unwrap();
+        cluster.import_file(&arguments, content);
+        let output = child.wait_with_output().unwrap();
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(expected_code), "{error}");
+        assert_eq!(error.contains("either file may be outdated"), expected_code == 1, "{error}");
+        assert!(cluster.import_file(&arguments, content).contains("Imported 0 rows; 1 were"));
+    }
+    assert_eq!(["3", "4"].map(|id| cluster.get_balance(id)), [2, 0]);
+    cluster.import_file("transfers --name edited", format!("{content}1,4,1\n"));
+    assert_eq!(cluster.get_balance("4"), 1);
 }
 
 #[test]

@@ -13,6 +13,8 @@
 //!
 //! An attempt of release 0.2.0 has only the first marker, with its options and the time of its ids.
 
+use std::ops::Range;
+
 use anyhow::{Context, ensure};
 use fernhollow::wire::ReplyError;
 use fernhollow::{
@@ -125,6 +127,14 @@ impl Markers<'_> {
         }))
     }
 
+    pub(super) async fn count_attempts(self) -> anyhow::Result<u64> {
+        let mut attempt_count = 0;
+        while self.find_marker(self.compute_id(attempt_count)).await?.is_some() {
+            attempt_count += 1;
+        }
+        Ok(attempt_count)
+    }
+
     /// Returns the attempts that may have submitted rows of `kind` in their order, and the number of the next attempt.
     pub(super) async fn list_attempts(
         self,
@@ -139,6 +149,21 @@ impl Markers<'_> {
             number += 1;
         }
         Ok((attempts, number))
+    }
+
+    /// Returns whether one of the attempts with `numbers` has another file than `file`, even if it has submitted nothing.
+    pub(super) async fn has_other_file(
+        self,
+        numbers: Range<u64>,
+        file: FileSummary,
+    ) -> anyhow::Result<bool> {
+        for number in numbers {
+            let expected = self.build_marker(number, file.kind as u16, file.rows_hash);
+            if self.find_marker(expected.id).await? != Some(expected) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(super) async fn is_latest_attempt(self, number: u64) -> anyhow::Result<bool> {

@@ -118,7 +118,7 @@ pub(crate) struct TransferArguments {
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
     let mut report = Report::default();
-    let (file, TransferArguments { file: arguments, name, .. }) = match command {
+    let (arguments, against_id) = match command {
         Command::Accounts(arguments) => {
             let rows = read_accounts(&arguments)?;
             let result = run_with_ledger(&arguments.client, async |client| {
@@ -126,17 +126,25 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
             });
             return report.print_outcome(result, arguments.format);
         }
-        Command::Balances { against, arguments } => {
-            (ImportFile::new(ImportKind::Balances, read_balances(&arguments, against)?), arguments)
-        }
-        Command::Transfers(arguments) => {
-            (ImportFile::new(ImportKind::Transfers, read_transfers(&arguments)?), arguments)
-        }
+        Command::Balances { against, arguments } => (arguments, Some(against)),
+        Command::Transfers(arguments) => (arguments, None),
     };
-    let result = run_with_ledger(&arguments.client, async |client| {
-        import_transfers(Markers { client: &client, name: &name }, &file, &mut report).await
+    let TransferArguments { file: FileArguments { client, format, .. }, name, .. } = &arguments;
+    // This precedes the read of the file, so an attempt that it does not count may have a newer version of that file.
+    let count_result = run_with_ledger(client, async |client| {
+        Markers { client: &client, name }.count_attempts().await
     });
-    report.print_outcome(result, arguments.format)
+    let file = match against_id {
+        Some(id) => ImportFile::new(ImportKind::Balances, read_balances(&arguments, id)?),
+        None => ImportFile::new(ImportKind::Transfers, read_transfers(&arguments)?),
+    };
+    let result = count_result.and_then(|attempt_count| {
+        run_with_ledger(client, async |client| {
+            let markers = Markers { client: &client, name };
+            import_transfers(markers, &file, attempt_count, &mut report).await
+        })
+    });
+    report.print_outcome(result, *format)
 }
 
 impl TransferArguments {

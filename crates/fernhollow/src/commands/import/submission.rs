@@ -170,6 +170,7 @@ async fn may_be_running(
 async fn take_over_import(
     markers: Markers<'_>,
     file: &ImportFile,
+    initial_attempt_count: u64,
 ) -> anyhow::Result<(Vec<RowState>, Option<(Attempt, u64)>)> {
     let (client, kind) = (markers.client, file.summary.kind);
     // These states are not final. They keep a refused or finished file from fencing an import that is running.
@@ -193,6 +194,12 @@ async fn take_over_import(
     for attempt in attempts.iter().filter(|attempt| attempt.guard.is_none()) {
         submit_tombstones(client, attempt, file, &states, &removed_legacy_keys).await?;
     }
+    // The order of two commands that have checked their files concurrently is unknown, so neither may continue.
+    ensure!(
+        !markers.has_other_file(initial_attempt_count..number, file.summary).await?,
+        "an import of another file with this --name began while this command was checking its file, and either file may be outdated; \
+         that import is stopped too, unless it has finished; repeat the command with the current file"
+    );
     Ok((read_states(client, &attempts, file).await?.0, Some((attempt, number))))
 }
 
@@ -236,12 +243,14 @@ async fn submit_rows(
     Ok(true)
 }
 
+/// `initial_attempt_count` is the number of attempts that had begun before `file` was read.
 pub(super) async fn import_transfers(
     markers: Markers<'_>,
     file: &ImportFile,
+    initial_attempt_count: u64,
     report: &mut Report,
 ) -> anyhow::Result<()> {
-    let (states, attempt) = take_over_import(markers, file).await?;
+    let (states, attempt) = take_over_import(markers, file, initial_attempt_count).await?;
     for (row, &state) in file.rows.iter().zip(&states) {
         match state {
             RowState::Paid => report.existing_count += 1,
