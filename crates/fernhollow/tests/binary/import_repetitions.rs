@@ -154,6 +154,22 @@ fn unpaid_row_is_not_taken_for_an_equal_paid_row() {
 }
 
 #[test]
+fn file_that_may_have_only_corrected_rows_is_refused_without_an_ignored_column() {
+    let (cluster, _clock, _processes) = start_cluster();
+    let header = "from,to,amount\n";
+    let content = format!("{header}1,3,100\n1,33,100\n1,44,5\n");
+    cluster.expect_import_error(ARGUMENTS, &content, "2 rows failed");
+    let corrected_rows = "1,3,100\n1,4,5\n";
+    cluster.expect_import_error(
+        ARGUMENTS,
+        &format!("{header}{corrected_rows}"),
+        "line 2 can be either a paid row or",
+    );
+    cluster.import_file(ARGUMENTS, format!("{header}1,3,100\n{corrected_rows}"));
+    assert_eq!(["3", "4"].map(|id| cluster.get_balance(id)), [200, 5]);
+}
+
+#[test]
 fn corrected_row_executes_at_its_own_line_at_any_age() {
     for (offset_s, inserted_row) in [(0, ""), (3 * DAY_S, ""), (0, "1,3,0001\n")] {
         let (cluster, clock, _processes) = start_cluster();

@@ -164,10 +164,9 @@ fn check_removed_rows(
         compute_ignored_checksum(&file.rows[..previous_count.min(file.rows.len())])
             != previous.ignored_checksum
     });
-    // A correction can also have made an unpaid row equal to a paid one.
-    let may_hide_row = has_unsent_rows
-        || has_other_ignored_cells
-        || previous.is_some() && iter_rows(RowState::Unpaid).next().is_none();
+    // A correction can also have made an unpaid row equal to a paid one. The declines of release 0.2.0 include rows
+    // that were corrected and paid since, so they do not show that.
+    let may_hide_row = has_unsent_rows || previous.is_some();
     let ambiguous_row = iter_rows(RowState::Paid).find(|row| {
         let equals_removed_row = removed_counts.get(&row.item.id).is_some_and(|&count| count > 0);
         equals_removed_row && has_other_ignored_cells
