@@ -203,12 +203,14 @@ fn unknown_column_that_may_change_a_payment_is_refused() {
             ("", "from,to,amount,State\n1,2,5,approved\n1,2,5,Cancelled\n", expected),
             ("", "from,to,amount,CreditDebitIndicator\n1,2,5,1\n", expected),
             ("", "from,to,amount,Valuta\n1,2,5,PHP\n1,2,5,EUR\n", expected),
+            ("", "from,to,amount,Valuta\n1,2,5,PHP\n1,2,5,\n1,2,5,ISK\n", expected),
             ("", "from,to,amount,Side\n1,2,5,Dr.\n1,2,5,C\n1,2,5,-\n", expected),
             ("", "from,to,amount,amount\n1,2,5,7\n", "two columns for amount"),
         ],
         &[
             ("--ignore-column currency", "from,to,amount,Currency\n1,2,5,EUR\n", 5),
             ("", "Row,from,to,amount,Payee,Memo\n1,1,2,5,Ann,credit\n2,1,2,5,Bob,rent\n", 10),
+            ("", "from,to,amount,Office\n1,2,5,MAD\n1,2,5,LHR\n1,2,5,MAD\n", 15),
             ("", "Date,Value Date,From,To,Amount\nyesterday,2027-01-11,1,2,5\n", 5),
         ],
     );

@@ -16,6 +16,15 @@ const SIGNIFICANT_NAMES: &str = "debit credit dc cd pending hold";
 /// One of these shows that a column of codes has currencies.
 const CURRENCIES: &str = "AED AUD BRL CAD CHF CNY CZK DKK EUR GBP HKD HUF IDR ILS INR JPY KRW KWD MXN NGN NOK NZD PLN \
     RON SAR SEK SGD THB TRY TWD USD ZAR $ € £ ¥";
+/// The codes of ISO 4217. Some are also words, so they show that only if a column has no other value.
+const ISO_CURRENCIES: &str = "\
+    AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BOV BRL BSD BTN BWP BYN BZD CAD CDF \
+    CHE CHF CHW CLF CLP CNY COP COU CRC CUC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR FJD FKP GBP GEL GHS GIP GMD \
+    GNF GTQ GYD HKD HNL HRK HTG HUF IDR ILS INR IQD IRR ISK JMD JOD JPY KES KGS KHR KMF KPW KRW KWD KYD KZT LAK LBP \
+    LKR LRD LSL LYD MAD MDL MGA MKD MMK MNT MOP MRU MUR MVR MWK MXN MXV MYR MZN NAD NGN NIO NOK NPR NZD OMR PAB PEN \
+    PGK PHP PKR PLN PYG QAR RON RSD RUB RWF SAR SBD SCR SDG SEK SGD SHP SLE SLL SOS SRD SSP STN SVC SYP SZL THB TJS \
+    TMT TND TOP TRY TTD TWD TZS UAH UGX USD USN UYI UYU UYW UZS VED VES VND VUV WST XAF XAG XAU XBA XBB XBC XBD XCD \
+    XCG XDR XOF XPD XPF XPT XSU XUA YER ZAR ZMW ZWG ZWL";
 const DIRECTIONS: &str = "debit credit d c dr cr db dbit crdt soll haben s h +";
 /// One of these makes any column significant.
 const UNPAID_STATUSES: &str = "cancelled canceled declined rejected reversed failed voided";
@@ -44,6 +53,8 @@ pub(super) struct ValueClassifier {
     has_currency_or_direction: bool,
     has_other_text: bool,
     has_unpaid_status: bool,
+    /// It is `None` until the column has a value.
+    has_only_iso_currencies: Option<bool>,
 }
 
 impl ValueClassifier {
@@ -58,11 +69,16 @@ impl ValueClassifier {
         let is_known = is_listed(CURRENCIES, text) || is_listed(DIRECTIONS, text);
         let is_code = text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_uppercase());
         self.has_currency_or_direction |= is_known;
+        self.has_only_iso_currencies = Some(
+            self.has_only_iso_currencies != Some(false) && is_code && ISO_CURRENCIES.contains(text),
+        );
         self.has_other_text = !is_known && !is_code;
     }
 
     pub(super) fn is_significant(&self) -> bool {
-        self.has_unpaid_status || self.has_currency_or_direction && !self.has_other_text
+        self.has_unpaid_status
+            || self.has_only_iso_currencies == Some(true)
+            || self.has_currency_or_direction && !self.has_other_text
     }
 }
 
