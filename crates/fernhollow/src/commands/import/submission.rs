@@ -15,7 +15,7 @@ use vsrlog::Execution;
 use super::attempts::{Attempt, ImportKind, Markers, SUPERSEDED_MESSAGE};
 use super::batches::{compute_batch_size, create_progress_bar, look_up_items};
 use super::decisions::{
-    build_tombstone, list_removed_legacy_keys, read_balance_states, read_histories,
+    Decision, build_tombstone, list_removed_legacy_keys, read_balance_states, read_histories,
 };
 use super::file::ImportFile;
 use super::matching::{RowState, match_rows};
@@ -106,6 +106,7 @@ fn is_outside_window(results: &[TransferResult]) -> bool {
 /// last row, so that the rows which a running attempt executes meanwhile have no gap.
 async fn submit_tombstones(
     client: &LedgerClient,
+    earlier_attempts: &[Attempt],
     attempt: &Attempt,
     file: &ImportFile,
     states: &[RowState],
@@ -134,7 +135,7 @@ async fn submit_tombstones(
         if is_outside_window(&reply.results) {
             ensure!(
                 attempt.time_ms <= reply.time.window_end_ms
-                    || !may_be_running(client, attempt, file).await?,
+                    || !may_be_running(client, earlier_attempts, attempt, file).await?,
                 "an unfinished import with this --name has ids of Unix time {} ms, which is ahead of log time, so it cannot be stopped yet; \
                  repeat the command once that time has come",
                 attempt.time_ms
@@ -145,15 +146,28 @@ async fn submit_tombstones(
     Ok(())
 }
 
-/// An attempt of release 0.2.0 has the time of its client's clock, and ends at its first batch if that is ahead of log time.
+/// Returns whether `attempt`, whose ids are ahead of log time, may still submit a row.
 async fn may_be_running(
     client: &LedgerClient,
+    earlier_attempts: &[Attempt],
     attempt: &Attempt,
     file: &ImportFile,
 ) -> anyhow::Result<bool> {
-    if attempt.file.is_some() {
-        return Ok(true);
+    if let Some(summary) = attempt.file {
+        if summary.kind == ImportKind::Balances {
+            return Ok(true);
+        }
+        // An attempt omits one row for each earlier payment, and has finished once all its other rows are decided.
+        let attempts = [earlier_attempts, &[*attempt]].concat();
+        let histories = read_histories(client, &attempts, file).await?;
+        let is_paid_or_own = |decision: &&Decision| {
+            decision.result == TransferResult::Ok
+                || decision.id == attempt.compose_id(decision.index as u128)
+        };
+        let decisions = histories.iter().flat_map(|history| &history.decisions);
+        return Ok(decisions.filter(is_paid_or_own).count() < summary.row_count as usize);
     }
+    // An attempt of release 0.2.0 has the time of its client's clock, and ends at its first batch if that is ahead of log time.
     let mut has_decided_id = false;
     look_up_items(
         client,
@@ -191,8 +205,9 @@ async fn take_over_import(
     let (mut attempts, next_number) = markers.list_attempts(kind).await?;
     ensure!(next_number == number + 1, SUPERSEDED_MESSAGE);
     attempts.pop();
-    for attempt in attempts.iter().filter(|attempt| attempt.guard.is_none()) {
-        submit_tombstones(client, attempt, file, &states, &removed_legacy_keys).await?;
+    for (index, attempt) in attempts.iter().enumerate().filter(|(_, other)| other.guard.is_none()) {
+        submit_tombstones(client, &attempts[..index], attempt, file, &states, &removed_legacy_keys)
+            .await?;
     }
     // The order of two commands that have checked their files concurrently is unknown, so neither may continue.
     ensure!(
