@@ -355,6 +355,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break-final-4 | hang | `compatible_build_hangs_beside_replaced_disk` | [Fixed](bugs/break-final-4-compatible-build-hangs-beside-replaced-disk.md) |
 | break-import-1 | wrong | `correction_races_with_old_import` | [Partly fixed](bugs/break-import-1-correction-races-with-old-import.md) |
 | break-import-2 | wrong | `significant_columns_are_still_ignored` | [Fixed](bugs/break-import-2-significant-columns.md) |
+| break-import-2b | wrong | `status_in_unknown_language_is_ignored` | [Partly fixed, no complete fix is possible](bugs/break-import-2b-unknown-name-and-values.md) |
 | break-import-3 | wrong | `split_amount_is_still_paid` | [Partly fixed](bugs/break-import-3-split-amounts.md) |
 | break-import-4 | wrong | `closing_balance_is_booked_as_opening_balance` | [Fixed](bugs/break-import-4-closing-balance.md) |
 | break-import-5 | wrong | `old_import_reports_unpaid_row_as_imported` | [Fixed](bugs/break-import-5-old-unpaid-row.md) |
@@ -362,8 +363,8 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break-import-7 | wrong | `corrected_remainder_is_reported_as_imported` | [Fixed](bugs/break-import-7-corrected-remainder.md) |
 | break-import-8 | wrong | `damaged_file_passes_new_checks` | [Fixed](bugs/break-import-8-damage-checks.md) |
 | break-import-9 | other | `concurrent_imports_supersede_each_other` | [Fixed](bugs/break-import-9-concurrent-attempts.md) |
-| break-import-10 | wrong | `corrected_remainder_is_still_reported_as_imported` | [Open](bugs/break-import-10-corrected-remainder-still-unpaid.md) |
-| break-import-11 | hang | `finished_import_blocks_correction_after_reset` | [Open](bugs/break-import-11-finished-import-blocks-correction.md) |
+| break-import-10 | wrong | `corrected_remainder_is_still_reported_as_imported` | [Partly fixed, no complete fix is possible](bugs/break-import-10-corrected-remainder-still-unpaid.md) |
+| break-import-11 | hang | `finished_import_blocks_correction_after_reset` | [Fixed for transfers](bugs/break-import-11-finished-import-blocks-correction.md) |
 | break-import-12 | wrong | `file_cut_after_quote_passes_control_sum` | [Fixed](bugs/break-import-12-file-cut-after-quote.md) |
 | break-late-1 | other | `conditional_append_defeats_backpressure` | [Fixed](bugs/break-late-1-conditional-append-defeats-backpressure.md) |
 | break-late-2 | hang | `started_directories_are_displaced` | [Fixed](bugs/break-late-2-started-directories-are-displaced.md) |
@@ -548,7 +549,8 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break3-keys-3 | hang | `upgrade_reinstates_replaced_key` | [Fixed](bugs/break3-keys-3-upgrade-reinstates-replaced-key.md) |
 | break3-keys-4 | other | `mark_archive_writes_unreadable_marker` | [Fixed](bugs/break3-keys-4-mark-archive-writes-unreadable-marker.md) |
 | power-9 | loss | `container_volume_is_not_synced` | [Open](bugs/power-9-container-volume-not-synced.md) |
-| clients3x-7 | wrong | `import_suspended_before_first_row_takes_over` | [Open](bugs/clients3x-7-suspended-import-takes-over.md) |
+| clients3x-7 | wrong | `import_suspended_before_first_row_takes_over` | [Fixed](bugs/clients3x-7-suspended-import-takes-over.md) |
+| clients3x-7b | wrong | `import_suspended_before_finished_repetition_pays` | [Open](bugs/clients3x-7-suspended-import-takes-over.md) |
 | operator3-1 | hang | `smaller_replacement_exceeds_memory_limit` | [Open](bugs/operator3-1-smaller-replacement-exceeds-memory-limit.md) |
 | operator3-2 | hang | `automatic_import_exceeds_memory_limit` | [Fixed](bugs/operator3-2-automatic-import-exceeds-memory-limit.md) |
 | operator3-3 | other | `backup_in_container_kills_replica` | [Fixed](bugs/operator3-3-backup-in-container-kills-replica.md) |
