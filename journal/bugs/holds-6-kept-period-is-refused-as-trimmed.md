@@ -7,5 +7,4 @@
   timestamp of their stretch of the log. A time from that bound on has its boundary among the kept ops.
 - **Test:** `time_boundary_after_a_deletion_ignores_deleted_transfers_from_before_a_reset`, and the reproduction `holds-6`.
 - **Cost:** One number in the checkpoint of such a ledger.
-- **Not covered:** The bound is not exact. A time between the last deleted transfer and the bound still gets `Trimmed`, unless a kept transfer precedes it. An exact
-  bound needs a new field in `DeletionPlan` and `DeletionRequest`. The test shows that case.
+- **Not covered:** The bound is not exact. [break3-disks-3](break3-disks-3-statement-after-empty-deletion-is-trimmed.md) adds a second one, and describes what remains.

@@ -9,8 +9,8 @@ use zerocopy::{IntoBytes, Unalign};
 use super::Ledger;
 use super::history::{FullRecord, RecordRange};
 use super::journal::{
-    AccountScan, ChunkSource, JournalView, TimeSearch, TransferAdder, convert_to_id_end_ms,
-    resolve_records,
+    AccountScan, ChunkSource, JournalView, TimeSearch, TransferAdder, WriteTime,
+    convert_to_id_end_ms, resolve_records,
 };
 use crate::decisions::TransferState;
 use crate::records::get_id_time_ms;
@@ -170,8 +170,10 @@ impl Ledger {
                 })
             }
             HistoryQuery::FindTimeBoundary { timestamp_ns } => {
+                let last_deleted_op = self.edits.first_retained_op.saturating_sub(1);
+                let last_deleted_write = self.find_unsaved_write(&view, last_deleted_op);
                 self.defer_time_search(view, move |search| {
-                    let item = match search.find_time_boundary(timestamp_ns)? {
+                    let item = match search.find_time_boundary(timestamp_ns, last_deleted_write)? {
                         Some(op) => [op, 0],
                         None => [search.view.journal.get_first_format_last_op() + 1, 1],
                     };
@@ -278,13 +280,17 @@ impl Ledger {
         create_job(view, move |view| answer(TimeSearch { view, unsaved_records: &records }))
     }
 
+    /// Returns the latest write up to `op`, unless only the checkpoint of `view` has it.
+    fn find_unsaved_write(&self, view: &JournalView, op: u64) -> Option<WriteTime> {
+        (view.time.write_op <= op)
+            .then_some([view.time.write_op, view.time.timestamp_ns])
+            .or_else(|| self.write_times.find_write(op))
+            .or_else(|| self.captured_write_times.find_write(op))
+    }
+
     fn defer_write_time(&mut self, view: JournalView, op: u64) -> ReadJob {
         let latest_write = [view.time.write_op, view.time.timestamp_ns];
-        let write = (view.time.write_op <= op)
-            .then_some(latest_write)
-            .or_else(|| self.write_times.find_write(op))
-            .or_else(|| self.captured_write_times.find_write(op));
-        if let Some(write) = write {
+        if let Some(write) = self.find_unsaved_write(&view, op) {
             return create_job(view, move |view| Ok(encode_item(view.time, write.as_bytes())));
         }
         self.defer_time_search(view, move |search| {

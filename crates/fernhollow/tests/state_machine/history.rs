@@ -447,7 +447,7 @@ fn time_boundary_follows_the_ops_before_a_reset_of_log_time() {
     ledger.delete_before_op(5);
     assert_eq!(find_boundaries(&mut ledger)[..7], [1, 1, 5, 6, 7, 8, 9]);
     ledger.delete_before_op(7);
-    assert_eq!(find_boundaries(&mut ledger)[..7], [1, 1, 1, 1, 1, 8, 9]);
+    assert_eq!(find_boundaries(&mut ledger)[..7], [1, 1, 1, 1, 7, 8, 9]);
 }
 
 #[test]
@@ -474,6 +474,50 @@ fn time_boundary_after_a_deletion_ignores_deleted_transfers_from_before_a_reset(
     assert_eq!(ledger.create_transfer(build_transfer(ledger.now_ms, 0)), TransferResult::Ok);
     let ops = [30, 40, 60].map(|offset_ms| ledger.find_time_boundary(START_MS + offset_ms));
     assert_eq!(ops, [1, 1, ledger.op.0]);
+}
+
+/// Returns a ledger whose op 2 is a transfer a year ahead, and whose ops 3 and 4 are transfers after a reset, at 10 and 20 ms.
+fn create_ledger_after_reset(version: u32) -> TestLedger {
+    let mut ledger = TestLedger::new();
+    ledger.version = version;
+    for offset_ms in [YEAR_MS, 10, 20] {
+        ledger.now_ms = START_MS + offset_ms;
+        assert_eq!(ledger.create_transfer(build_transfer(ledger.now_ms, 0)), TransferResult::Ok);
+    }
+    ledger
+}
+
+#[test]
+fn time_boundary_after_the_last_deleted_write_is_the_first_kept_transfer() {
+    for version in [1, 2] {
+        let mut ledger = create_ledger_after_reset(version);
+        ledger.now_ms = START_MS + 40;
+        assert_eq!(ledger.create_transfer(build_transfer(ledger.now_ms, 0)), TransferResult::Ok);
+        ledger.delete_before_op(5);
+        ledger.delete_before_time(START_MS + 30).unwrap();
+        // The last checkpoints free the deleted records.
+        for delay_ms in [0, 2 * YEAR_MS, 0, 0] {
+            let ops = [15, 20, 21, 30, 40]
+                .map(|offset_ms| ledger.find_time_boundary(START_MS + offset_ms));
+            assert_eq!(ops, [1, 1, 5, 5, 5], "version={version}");
+            ledger.now_ms += delay_ms;
+            ledger.create_transfer(build_transfer(ledger.now_ms, ledger.op.0.into()));
+            ledger.take_checkpoint();
+            ledger.restore_checkpoint();
+        }
+    }
+}
+
+/// An open bug: the ledger keeps the time of the last deleted write, which need not be a transfer.
+#[test]
+#[should_panic(expected = "the boundary counts as deleted")]
+fn time_boundary_ignores_a_deleted_write_without_transfers() {
+    let mut ledger = create_ledger_after_reset(2);
+    ledger.now_ms = START_MS + 40;
+    ledger.create_accounts(&[build_account(3)]);
+    assert_eq!(ledger.create_transfer(build_transfer(ledger.now_ms, 0)), TransferResult::Ok);
+    ledger.delete_before_op(6);
+    assert_eq!(ledger.find_time_boundary(START_MS + 30), 6, "the boundary counts as deleted");
 }
 
 /// The accounts are in several groups, whose copies of totals are at different ops.

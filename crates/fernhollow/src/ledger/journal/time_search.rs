@@ -40,11 +40,14 @@ impl TimeSearch<'_> {
 
     /// Like [`TimeSearch::find_op_at_time`], but skips all ops before a reset of log time to `timestamp_ns` or less. Those
     /// executed before `timestamp_ns`, whatever their timestamps are. It is `None` if it depends on a lost timestamp.
+    ///
+    /// `last_deleted_write` is the last write before the first retained op, if the unsaved write times have it.
     pub(in crate::ledger) fn find_time_boundary(
         &self,
         timestamp_ns: u64,
+        last_deleted_write: Option<WriteTime>,
     ) -> Result<Option<u64>, CheckpointError> {
-        if let Some(op) = self.find_boundary_after_reset(timestamp_ns)? {
+        if let Some(op) = self.find_boundary_after_reset(timestamp_ns, last_deleted_write)? {
             return Ok(Some(op));
         }
         let op = self.find_op_at_time(timestamp_ns)?;
@@ -54,7 +57,11 @@ impl TimeSearch<'_> {
     }
 
     /// Returns `None` if log time was not reset to `timestamp_ns` or less, or if the boundary may be deleted.
-    fn find_boundary_after_reset(&self, timestamp_ns: u64) -> Result<Option<u64>, CheckpointError> {
+    fn find_boundary_after_reset(
+        &self,
+        timestamp_ns: u64,
+        last_deleted_write: Option<WriteTime>,
+    ) -> Result<Option<u64>, CheckpointError> {
         let edits = &self.view.edits;
         let Some(reset) =
             edits.time_resets.iter().rfind(|record| record.timestamp_ns <= timestamp_ns)
@@ -75,7 +82,17 @@ impl TimeSearch<'_> {
                 .find_first_record(ops.clone(), 0)?
                 .is_none_or(|record| record.timestamp_ns >= timestamp_ns)
         {
-            return Ok(None);
+            // In the first case, `find_op_at_time` finds a retained op. In the second, the whole stretch is deleted.
+            if timestamp_ns >= edits.get_deleted_times().end_ns || ops.start > end_op {
+                return Ok(None);
+            }
+            let last_write = match last_deleted_write {
+                None => self.find_write_time(ops.start - 1)?,
+                write => write,
+            };
+            if last_write.is_none_or(|[op, time_ns]| op < reset.op || time_ns >= timestamp_ns) {
+                return Ok(None);
+            }
         }
         Ok(Some(self.find_first_record(ops, timestamp_ns)?.map_or(end_op, |record| record.op)))
     }
