@@ -10,3 +10,14 @@
   the same for both. The prototype can be used only in a format that starts once every member supports it, as [store-4](store-4-compatible-change-of-table-diverges.md) needs too.
 - **Test:** `pairing_of_keys_and_values_in_two_lists_counts` and `keys_and_values_of_a_map_with_a_fixed_hasher_have_one_digest` in `crates/vsrlog-core/src/value/list_order.rs` are expected to fail.
 - **Remedy:** Use `BTreeMap` and `BTreeSet`.
+
+## Ways around that proof
+
+These were examined by reading the code, and none was built.
+
+| Option | Why not |
+|---|---|
+| A second digest that only upgraded replicas compare | Release 0.2.0 has the same wire version, so the heartbeat cannot grow. A checkpoint that 0.2.0 saved has no such digest, and so equals both pairings, which differ from each other. The rule for a majority needs a transitive equality. |
+| Add the pairing to the checksum of the replies | Release 0.2.0 compares that too. |
+| A `ViewStart` entry selects the new digest once every member is upgraded | Release 0.2.0 refuses an entry with an unknown field or format. No replica could return to it, whatever its state is, and `break3-replay-2` requires that return. |
+| Refuse a state whose lists a decoding reorders | It stops a correct cluster of 0.2.0, at a checkpoint that depends on the seed of a hasher. |

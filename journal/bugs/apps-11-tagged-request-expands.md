@@ -19,3 +19,25 @@ The limit needs the size of an element that `serde` builds from its buffer. Thes
 | Count allocations | Only the program can install an allocator, and it cannot end a decoding without an abort. |
 
 Only a client that may submit requests or queries can use this. A `Box` around the large content of such an element removes the expansion.
+
+## A third attempt: the stack depth of two probes
+
+A prototype decoded a tagged request twice, once with an invalid list and once with an invalid element, and recorded the stack address in the constructor of each error.
+The difference of the two depths excludes the outer frames, which was the objection to the second option above. `Large` is `[[u64; 32]; 32]`, and all numbers are bytes.
+
+| Element | Size | Difference at `opt-level` 0 | At `opt-level` 3 |
+|---|---|---|---|
+| `Option<u64>` | 16 | 1,280 | 224 |
+| `Option<u64>`, with `Large` in another variant of the request | 16 | 1,280 | 224 |
+| `Option<Box<Large>>` | 8 | 17,712 | 25,056 |
+| `Option<Large>` | 8,200 | 83,120 | 41,424 |
+
+It fails because the content of a `Box` is also built on the stack. A factor that counts the last element in full counts the boxed one as about 5,000 bytes instead of 8. So it refuses
+a valid list of about 3,400 boxed elements, which is the documented remedy. The factor also differs between builds, so replicas would disagree on a request.
+
+## Why no exact limit is possible
+
+Take `enum Slot { Empty, Full(Large) }`, the same enum with `Box<Large>`, and a tagged request with a list of `Empty`. The first must be refused, and the second is valid.
+The decoder gets the same calls for both, because it only fills the buffer. `serde` then allocates the list without any call of this library, since no error occurs. Afterwards, a `Serializer`
+gets the same type names, a reference of 8 bytes, and the same unit variant. So a check accepts both or refuses both, unless it reads addresses with `unsafe`, or observes the allocator.
+An address exists only after the allocation that the limit must prevent, and a client can make the decoding fail after that allocation. The allocator belongs to the program.
