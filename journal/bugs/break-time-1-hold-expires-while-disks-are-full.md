@@ -10,7 +10,7 @@
   which could be paid twice. That attempt also had the bugs [break2-storage-1](break2-storage-1-open-hold-keeps-ledger-full.md) and
   [break2-storage-3](break2-storage-3-commits-end-the-outage-of-full-disks.md).
 - **Rejected:** A step for each refused request would use up the reserve.
-- **Test:** `time_with_full_disks_counts_toward_ages_only_if_the_state_machine_selects_that`, `time_with_full_disks_counts_toward_ages_only_if_the_state_machine_selects_that`,
+- **Test:** `time_with_full_disks_counts_toward_ages_only_if_the_state_machine_selects_that`,
   `time_with_a_full_disk_counts_toward_a_retention_by_age`, and the reproduction `break-time-1`. That script filled the disks once, and often failed
   in its setup because the replicas freed space. It now keeps them full.
 - **Cost:** Except in the plain log, the time with full disks counts toward `get_age` only after the grace period.

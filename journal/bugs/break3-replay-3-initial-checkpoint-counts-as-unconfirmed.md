@@ -4,5 +4,5 @@
 - **Symptom:** An offline backup and `force-new-cluster` refused it. The fix of break2-replay-1 caused this.
 - **Cause:** The checkpoint at op 0 has no confirmation.
 - **Fix:** It needs none, because it has no state.
-- **Test:** None in the repository.
+- **Test:** The reproduction `break3-replay-3`.
 - **Cost:** None.

@@ -6,6 +6,6 @@
   programs, so [no default suits both](../state-comparison.md).
 - **Fix:** A value that can have an order has no default. `capture_value` and `write_value` compile only for numbers, and for maps and sets of them, whose digest is exact
   already. Every other snapshot passes a `StateComparison`, and the compiler's error says which. No digest changes, so a program that passes its previous comparison upgrades one replica at a time.
-- **Test:** The two `compile_fail` examples of `ValueWithoutOrder`, the tests in `checkpoint/comparison.rs`, and the reproduction `caveats-5`, whose original program no longer compiles.
+- **Test:** The two `compile_fail` examples of `ValueWithoutOrder`, the tests in `checkpoint/comparison.rs`, and the reproduction `caveats-5`, which fails if the snapshot of its original program compiles.
 - **Cost:** An untyped program whose value has a struct, a list, a tuple or a string must change one call. One that selects `UnorderedValue` still has no check of its order.
 - **Rejected:** A required argument for every value, which also breaks programs that gain nothing. A refusal at run time, which would stop a correct cluster at its first checkpoint.

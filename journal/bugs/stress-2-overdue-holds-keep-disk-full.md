@@ -21,3 +21,4 @@
 - **Tests:** `closing_of_holds_enlarges_the_state_by_at_most_a_ninth`, the tests of `vsrlog-storage/tests/storage/chunk_space.rs`, and the reproduction `stress-2`.
 - **Cost:** A checkpoint rewrites up to about nine rows of 48 bytes for each closed hold that an earlier checkpoint has stored. That is calculated, not measured.
 - **Remains:** If the open holds alone leave less space than a ninth of their size, the disk is too small for the state, and needs more space.
+  `closing_of_holds_does_not_enlarge_the_state` is expected to fail.

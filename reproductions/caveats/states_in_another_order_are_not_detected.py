@@ -1,16 +1,56 @@
 """An untyped queue takes its order from a `HashSet`, so each replica has another one.
 
-After two checkpoints, all linearizable reads must agree or be refused. Its snapshot compiles only with a comparison, and
-selects `StateComparison::Exact`. CONTROL=1 sorts the ids, so no read may be refused.
+A snapshot of such a queue must not compile without a comparison, because the default ignores its order. With
+`StateComparison::Exact`, all linearizable reads must agree or be refused after two checkpoints.
+CONTROL=1 compiles only the snapshots with a comparison, and sorts the ids, so no read may be refused.
 Needs caveats_services.rs.
 """
 
+import os
+import subprocess
 import time
+from pathlib import Path
 
-from fixture import IS_CONTROL, ProductFault, create_service, run_test
+from fixture import IS_CONTROL, ProductFault, SetupError, create_service, join_path, run_test
+
+SNAPSHOT_SOURCE = """
+use vsrlog_core::checkpoint::*;
+pub fn capture(ids: Vec<u64>) -> Box<dyn Snapshot> { SNAPSHOT }
+"""
+SNAPSHOT_TEMPLATES = [
+    "capture_value{suffix}(ids{argument})",
+    "Box::new(move |writer: &mut CheckpointWriter<'_>| writer.write_value{suffix}(&ids{argument}))",
+]
 
 
-def check_queues():
+def compile_snapshot(snapshot: str) -> subprocess.CompletedProcess[str]:
+    """Check the types of snapshot against the last build of the library."""
+    library_directory = Path(os.environ["BIN_DIR"], "deps")
+    library_paths = library_directory.glob("libvsrlog_core-*.rlib")
+    library_path = max(library_paths, key=lambda path: path.stat().st_mtime)
+    command = ["rustc", "-", "--edition=2024", "--crate-type=lib", "--emit=metadata"]
+    command += ["-o", join_path("snapshot.rmeta"), f"-Ldependency={library_directory}"]
+    command += [f"--extern=vsrlog_core={library_path}"]
+    source = SNAPSHOT_SOURCE.replace("SNAPSHOT", snapshot)
+    return subprocess.run(command, input=source, capture_output=True, text=True, check=False)
+
+
+def check_compilation() -> None:
+    for template in SNAPSHOT_TEMPLATES:
+        if not IS_CONTROL:
+            snapshot = template.format(suffix="", argument="")
+            result = compile_snapshot(snapshot)
+            if result.returncode == 0:
+                raise ProductFault(f"`{snapshot}` compiles without a comparison")
+            if "needs a `StateComparison`" not in result.stderr:
+                raise SetupError(result.stderr)
+        snapshot = template.format(suffix="_with_comparison", argument=", StateComparison::Exact")
+        if (result := compile_snapshot(snapshot)).returncode != 0:
+            raise SetupError(result.stderr)
+
+
+def check_queues() -> str:
+    check_compilation()
     cluster = create_service("queue", **({"SORTED": "1"} if IS_CONTROL else {})).create_files(3)
     cluster.start_replicas(range(3)).wait_until_ready().run_command("submit", "abcdefghijkl")
     for _ in range(2):

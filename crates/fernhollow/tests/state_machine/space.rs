@@ -359,6 +359,20 @@ fn closing_of_holds_enlarges_the_state_by_at_most_a_ninth() {
     }
 }
 
+/// An open bug: a checkpoint stores a tombstone for each closed hold until it merges the group.
+#[test]
+#[should_panic(expected = "closing holds has enlarged the state")]
+fn closing_of_holds_does_not_enlarge_the_state() {
+    let sizes = Vec::from_iter(close_holds(2, false, false).into_iter().map(|(_, size)| size));
+
+    // The tolerance is for the checkpoint's value.
+    let max_size = sizes[0] + sizes[0] / 100;
+    assert!(
+        sizes.iter().all(|&size| size <= max_size),
+        "closing holds has enlarged the state: {sizes:?}"
+    );
+}
+
 /// Replicas of release 0.2.0 must reach the same chunks.
 #[test]
 fn first_version_keeps_tombstones_until_they_are_half_of_the_holds() {

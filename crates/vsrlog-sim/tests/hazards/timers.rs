@@ -226,6 +226,21 @@ fn time_with_full_disks_counts_toward_ages_only_if_the_state_machine_selects_tha
 }
 
 #[test]
+fn pending_timer_keeps_the_time_with_full_disks_from_counting_in_any_state_machine() {
+    let timer_delay = Some(DELAY);
+    let mut options = ClusterOptions { zones: vec![0, 1, 2], timer_delay, ..Default::default() };
+    options.protocol.counts_time_with_full_disks = true;
+    let (mut cluster, client) = start_with_options(options.with_checkpoints());
+    let op = cluster.commit_request(client).op;
+    keep_disks_full(&mut cluster, client);
+    free_disks(&cluster);
+    cluster.commit_request(client);
+    cluster.wait_for_convergence();
+    let age = cluster.get_entry_age(op);
+    assert!(age < SECOND * 3, "{age:?}");
+}
+
+#[test]
 fn time_with_paused_backups_does_not_count_toward_a_timer() {
     assert_outage_extends_timer(|cluster, _, backups| {
         backups.iter().for_each(|&replica| cluster.pause_replica(replica));

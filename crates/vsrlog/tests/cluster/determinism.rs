@@ -31,6 +31,8 @@ struct HashedCounts {
     comparison: Option<StateComparison>,
     /// A snapshot waits while a test holds it for writing.
     snapshot_lock: Arc<RwLock<()>>,
+    /// While a test holds it for writing, the replica sends its reply to "diverge", but reports no checksum of that.
+    checksum_lock: Arc<RwLock<()>>,
 }
 
 impl StateMachine for HashedCounts {
@@ -43,6 +45,12 @@ impl StateMachine for HashedCounts {
         let mut reply = self.read(&[]);
         reply.extend((request == b"diverge").then_some(self.local_value));
         reply
+    }
+
+    fn finish_request(&mut self) {
+        if self.counts.contains_key(b"diverge".as_slice()) {
+            drop(self.checksum_lock.blocking_read());
+        }
     }
 
     fn read(&self, _query: &[u8]) -> Vec<u8> {
@@ -193,20 +201,25 @@ async fn metrics_of_the_majority_report_an_outvoted_member_until_it_is_replaced(
 #[tokio::test]
 async fn replies_without_a_majority_stop_all_answers_until_one_state_is_kept() {
     let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
-    cluster
-        .start_stopped_replicas_with(|id| HashedCounts { local_value: id.0, ..Default::default() })
-        .unwrap();
+    let checksum_lock = Arc::new(RwLock::new(()));
+    let create_machine = |id: ReplicaId| HashedCounts {
+        local_value: id.0,
+        // Replica 0 remains able to answer a retry.
+        checksum_lock: if id.0 == 0 { Arc::default() } else { Arc::clone(&checksum_lock) },
+        ..Default::default()
+    };
+    cluster.start_stopped_replicas_with(create_machine).unwrap();
     let client = cluster.connect_client().await.unwrap();
-    // A slow replica can learn of the dispute before it has sent this reply, which then follows `keep_state`.
-    let submitter = cluster.connect_client().await.unwrap();
-    let submission = tokio::spawn(async move { submitter.submit("diverge").await });
-    let mut divergences = Vec::new();
+    // Without the lock, a slow replica can learn of the dispute before it has sent this reply.
+    let checksum_guard = checksum_lock.write().await;
+    let op = client.submit("diverge").await.unwrap().op;
+    drop(checksum_guard);
     for (_, replica) in cluster.iter_replicas() {
         wait_until("the divergence is reported", || {
-            matches!(replica.get_status().divergence, Some(Divergence::Replies { .. }))
+            matches!(replica.get_status().divergence, Some(Divergence::Replies { first_op, last_op })
+                if (first_op..=last_op).contains(&op))
         })
         .await;
-        divergences.push(replica.get_status().divergence);
     }
     let short_timeout_client =
         cluster.connect_client().await.unwrap().with_timeout(Duration::from_secs(2));
@@ -219,14 +232,6 @@ async fn replies_without_a_majority_stop_all_answers_until_one_state_is_kept() {
     let operator = cluster.connect_operator().await.unwrap();
     let kept_op = operator.keep_state(ReplicaId(1)).await.unwrap();
 
-    let op = submission.await.unwrap().unwrap().op;
-    for divergence in divergences {
-        assert!(
-            matches!(divergence, Some(Divergence::Replies { first_op, last_op })
-                if (first_op..=last_op).contains(&op)),
-            "{divergence:?} omits op {op}"
-        );
-    }
     assert_count(&cluster, &client, 1).await;
     client.submit("").await.unwrap();
     for (_, replica) in cluster.iter_replicas() {
