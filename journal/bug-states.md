@@ -425,7 +425,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | core1-1 | wrong | `refused_append_is_reported_as_executed` | [Fixed](bugs/core1-1-refused-append-reported-as-executed.md) |
 | core1-2 | wrong | `intact_history_is_reported_as_lost` | [Fixed](bugs/core1-2-misreads-report-archive-as-lost.md) |
 | core1-3 | wrong | `history_of_paused_replica_is_reported_as_lost` | [Fixed](bugs/core1-3-history-of-paused-replica-reported-as-lost.md) |
-| core1-4 | wrong | `oversized_reply_discards_earlier_replies` | [Fixed](bugs/core1-4-oversized-reply-discards-earlier-replies.md) |
+| core1-4 | wrong | `oversized_reply_discards_earlier_replies` | [Partly fixed](bugs/core1-4-oversized-reply-discards-earlier-replies.md) |
 | listed-reply-1 | hang | `reply_with_listed_set_diverges` | [Open](bugs/listed-reply-1-reply-with-listed-set-diverges.md) |
 | core1-5 | other | `backup_blocks_restart_of_stored_replica` | [Fixed](bugs/core1-5-backup-blocks-restart.md) |
 | core1-6 | other | `restored_cluster_reports_old_version` | [Fixed](bugs/core1-6-restored-cluster-reports-old-version.md) |
@@ -565,9 +565,10 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break3-clients-7 | other | `java_read_reports_second_past_outage` | [Open](bugs/break3-clients-7-java-read-reports-second-past-outage.md) |
 | break3-disks-1 | hang | `wrapped_log_retention_keeps_disk_full` | [Fixed](bugs/break3-disks-1-wrapped-log-stays-full.md) |
 | break3-disks-2 | hang | `queued_deletion_appends_time_steps` | [Fixed](bugs/break3-disks-2-queued-deletion-appends-time-steps.md) |
-| break3-disks-3 | other | `statement_after_empty_deletion_is_trimmed` | [Open](bugs/break3-disks-3-statement-after-empty-deletion-is-trimmed.md) |
+| break3-disks-3 | other | `statement_after_empty_deletion_is_trimmed` | [Partly fixed](bugs/break3-disks-3-statement-after-empty-deletion-is-trimmed.md) |
 | break3-keys-5 | hang | `offline_backup_by_root_blocks_upgrade_of_store` | [Fixed](bugs/break3-keys-5-offline-backup-by-root-blocks-upgrade.md) |
 | break3-replay-2 | hang | `attachment_stops_replica_of_release` | [Fixed](bugs/break3-replay-2-attachment-stops-replica-of-release.md) |
+| break3-replay-3 | other | `directory_without_checkpoint_counts_as_unconfirmed` | [Fixed](bugs/break3-replay-3-initial-checkpoint-counts-as-unconfirmed.md) |
 | break3-replay-4 | hang | `reply_shapes_diverge` | [Open](bugs/break3-replay-4-reply-shapes-diverge.md) |
 | break3-replay-1 | wrong | `online_backup_takes_unconfirmed_checkpoint_of_release` | [Fixed](bugs/break3-replay-1-online-backup-takes-unconfirmed-checkpoint.md) |
 | break3-replay-5 | hang | `reply_digest_causes_panics` | [Fixed](bugs/break3-replay-5-reply-digest-causes-panics.md) |
