@@ -144,7 +144,7 @@ impl TransferExport {
         }
         // The later pages stay pending only if this one is whole.
         let mut later_pages = std::mem::take(&mut self.pending_pages);
-        let PendingPage { ops, .. } = later_pages.pop_front().expect("a page was pending");
+        let PendingPage { ops, poll } = later_pages.pop_front().expect("a page was pending");
         let reply = match result {
             // The prefetched pages compete for `max_pending_bytes`. The next request is sent alone.
             Err(ClientError::Call(CallError::QueueFull { .. })) if ops.last_op != u64::MAX => {
@@ -181,6 +181,9 @@ impl TransferExport {
         if ops.first_op < progress.first_imported_op && !self.rollback_check.is_comparing() {
             // An import can still add transfers to these ops, and change their timestamps.
             self.rollback_check.forget_items();
+        }
+        if transfers.is_empty() {
+            poll.update_anchors(&mut self.rollback_check);
         }
         self.prefetch_pages(&hints);
         self.transfers = transfers;

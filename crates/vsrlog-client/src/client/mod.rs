@@ -3,6 +3,7 @@
 mod coalescer;
 mod connector;
 mod driver;
+mod entry_anchor;
 mod error;
 mod fetch_size;
 mod local_link;
@@ -73,6 +74,7 @@ struct DriverOwner {
     driver: Arc<Driver>,
     max_request_bytes: usize,
     watch_hub: WatchHub,
+    last_anchor_read: entry_anchor::LastAnchorRead,
 }
 
 impl Drop for DriverOwner {

@@ -186,6 +186,12 @@ impl Subscription {
         self.get_next_position()
     }
 
+    /// See [`RollbackCheck::has_current_anchor`].
+    #[doc(hidden)]
+    pub fn has_current_anchor(&mut self) -> bool {
+        self.rollback_check.has_current_anchor()
+    }
+
     fn get_next_position(&self) -> Position {
         let fetch_position = self.rollback_check.get_covered_position();
         self.buffer.front().map_or(fetch_position, |record| record.position)
@@ -253,6 +259,9 @@ impl Subscription {
             Err(error) => return Poll::Ready(check.skip_unreadable_items(error)),
         };
         check.accept_items(&mut records, |record| (record.position, record.timestamp), end)?;
+        if records.is_empty() {
+            check.update_anchors(&self.poller, false);
+        }
         if self.buffer.is_empty() {
             self.buffer = records.into();
         } else {

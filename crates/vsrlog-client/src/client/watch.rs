@@ -144,6 +144,12 @@ impl Watch {
         self.buffer.front().map_or(next_position, |event| event.position)
     }
 
+    /// See [`RollbackCheck::has_current_anchor`].
+    #[doc(hidden)]
+    pub fn has_current_anchor(&mut self) -> bool {
+        self.rollback_check.has_current_anchor()
+    }
+
     async fn fetch_events(&mut self) -> Result<(), ClientError> {
         let check = &mut self.rollback_check;
         let from = check.get_request_position();
@@ -156,9 +162,8 @@ impl Watch {
         });
         let result = poll.receive_checked_reply(check).await;
         // The answer may still be arriving.
-        if !matches!(result, Err(ClientError::Call(CallError::Timeout { .. }))) {
-            self.poll = None;
-        }
+        let is_timeout = matches!(result, Err(ClientError::Call(CallError::Timeout { .. })));
+        let poll = self.poll.take_if(|_| !is_timeout);
         if follows_op
             && let Err(ClientError::Call(CallError::LostHistory { next_op, .. })) = result
             && next_op == from.op
@@ -172,6 +177,9 @@ impl Watch {
             Err(error) => return check.skip_unreadable_items(error),
         };
         check.accept_items(&mut events, |event| (event.position, event.timestamp), end)?;
+        if let Some(poll) = poll.filter(|_| events.is_empty()) {
+            poll.update_anchors(check);
+        }
         self.buffer = events.into();
         if is_complete && !check.is_comparing() {
             self.idle_watch = Some(IdleWatch::register(&self.client, self.prefix.clone(), check));

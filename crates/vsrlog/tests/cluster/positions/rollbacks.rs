@@ -166,3 +166,121 @@ async fn idle_watches_skip_no_event_at_a_reused_op() {
         }
     }
 }
+
+/// Polls `subscription`, which must return no record, until it has read its anchors.
+async fn wait_until_anchored(subscription: &mut Subscription) {
+    let poll_until_anchored = async {
+        while !subscription.has_current_anchor() {
+            assert!(timeout(Duration::from_millis(50), subscription.next_record()).await.is_err());
+        }
+    };
+    timeout(TEST_TIMEOUT, poll_until_anchored).await.expect("the subscription reads an anchor");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn subscription_without_a_record_fails_only_if_a_rollback_precedes_its_start() {
+    for new_record_count in [0, 100] {
+        let mut cluster = TestCluster::start(3, PlainLog::default).unwrap();
+        let log = connect_log(&cluster).await;
+        let kept_position = log.append("kept").await.unwrap();
+        let copies = copy_disks(&mut cluster);
+        let mut last_op = OpNumber(0);
+        for _ in 0..50 {
+            last_op = log.append_batch([""; 0]).await.unwrap().op;
+        }
+        let mut unharmed = log.subscribe(kept_position.to_next());
+        let mut harmed = [log.subscribe(last_op + 1), log.get_client().subscribe(last_op + 1)];
+        for subscription in harmed.iter_mut().chain([&mut unharmed]) {
+            wait_until_anchored(subscription).await;
+        }
+        roll_back_disks(&mut cluster, &copies);
+        let new_log = connect_log(&cluster).await;
+        new_log.append("first").await.unwrap();
+        for _ in 0..new_record_count {
+            new_log.append("later").await.unwrap();
+        }
+
+        assert_eq!(receive_record(&mut unharmed).await.unwrap(), "first");
+        for subscription in &mut harmed {
+            for _ in 0..2 {
+                let result = receive_record(subscription).await;
+                assert!(matches!(result, Err(ClientError::RolledBack { .. })), "{result:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn subscription_without_a_record_continues_after_a_restart_of_all_replicas() {
+    let mut cluster = TestCluster::start(3, PlainLog::default).unwrap();
+    let log = connect_log(&cluster).await;
+    let mut subscription = log.subscribe(log.append("earlier").await.unwrap().op + 1);
+    wait_until_anchored(&mut subscription).await;
+    cluster.stop_all_replicas().unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    log.append("new").await.unwrap();
+    assert_eq!(receive_record(&mut subscription).await.unwrap(), "new");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn watch_without_an_event_fails_only_if_a_rollback_precedes_its_start() {
+    for new_op_count in [0, 100] {
+        let (mut cluster, client) = start_emitter(4 << 20).await;
+        let mut unharmed = client.watch_events("a/", emit_event(&client, "other").await + 1);
+        let copies = copy_disks(&mut cluster);
+        let mut last_op = OpNumber(0);
+        for _ in 0..50 {
+            last_op = emit_event(&client, "other").await;
+        }
+        let mut harmed = client.watch_events("a/", last_op + 1);
+        let poll_until_anchored = async {
+            for watch in [&mut unharmed, &mut harmed] {
+                while !watch.has_current_anchor() {
+                    assert!(timeout(Duration::from_millis(10), watch.next_event()).await.is_err());
+                }
+            }
+        };
+        timeout(TEST_TIMEOUT, poll_until_anchored).await.expect("each watch reads an anchor");
+        roll_back_disks(&mut cluster, &copies);
+        let new_client = vsrlog::TypedClient::new(cluster.connect_client().await.unwrap());
+        emit_event(&new_client, "a/new").await;
+        for _ in 0..new_op_count {
+            emit_event(&new_client, "other").await;
+        }
+
+        assert_eq!(receive_event(&mut unharmed).await.unwrap(), "a/new");
+        let result = receive_event(&mut harmed).await;
+        assert!(matches!(result, Err(ClientError::RolledBack { .. })), "{result:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn subscription_skips_trimmed_ops_that_it_has_passed_only_without_a_rollback() {
+    for is_rolled_back in [false, true] {
+        let mut cluster = TestCluster::start(1, PlainLog::default).unwrap();
+        let log = connect_log(&cluster).await;
+        let position = log.append("kept").await.unwrap();
+        let copies = copy_disks(&mut cluster);
+        for _ in 0..50 {
+            log.append_batch([""; 0]).await.unwrap();
+        }
+        let mut subscription = log.subscribe(position);
+        receive_record(&mut subscription).await.unwrap();
+        wait_until_anchored(&mut subscription).await;
+        if is_rolled_back {
+            roll_back_disks(&mut cluster, &copies);
+        } else {
+            cluster.stop_all_replicas().unwrap();
+            cluster.start_stopped_replicas().unwrap();
+        }
+        let operator = LogClient::new(cluster.connect_operator().await.unwrap());
+        let first_op = operator.append("first").await.unwrap().op;
+        operator.append("second").await.unwrap();
+        operator.trim(first_op + u64::from(is_rolled_back)).await.unwrap();
+
+        match receive_record(&mut subscription).await {
+            Ok(body) => assert_eq!(body, "first"),
+            Err(error) => assert!(is_rolled_back, "{error}"),
+        }
+    }
+}
