@@ -95,7 +95,7 @@ pub(crate) fn read_records(
 ) -> PyResult<Operation> {
     let log = session.get_clients()?.log.clone();
     let future = async move { log.read_records(convert_row(start), max_count).await };
-    Ok(Operation::new(future, convert_records))
+    Ok(Operation::new(future, |records, py| convert_records(&records, py)))
 }
 
 #[pyfunction]

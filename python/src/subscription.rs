@@ -13,36 +13,38 @@ use crate::operation::Operation;
 use crate::process::ProcessLocal;
 use crate::session::Session;
 
-/// An op, an index, the timestamp of the item there if that is consumed, and whether its whole op is consumed.
-type Start = (u64, u32, Option<u64>, bool);
+/// An op, an index, and the timestamp of the item there if that is consumed.
+type Start = (u64, u32, Option<u64>);
 
 #[pyclass(frozen, module = "vsrlog._native")]
 pub(crate) struct Subscription(ProcessLocal<Methods>);
 
 struct Methods {
-    fetch_batch: Box<dyn Fn() -> Operation + Send + Sync>,
+    fetch_batch: Box<dyn Fn(u64) -> Operation + Send + Sync>,
     find_awaited_op: Box<dyn Fn() -> Option<OpNumber> + Send + Sync>,
 }
 
-struct Source<S> {
+struct Source<S, T> {
     stream: S,
-    /// Whether the last fetch has started and has returned no batch.
-    is_awaiting: bool,
+    /// The number of batches that `stream` has returned.
+    batch_count: u64,
+    /// The last of them, which an exception may have kept from Python. It is `None` once the next fetch has started.
+    last_batch: Option<Arc<Vec<T>>>,
 }
 
 impl Subscription {
-    fn new<S: Send + 'static>(
+    fn new<S: Send + 'static, T: Send + Sync + 'static>(
         stream: S,
         get_next_op: fn(&S) -> OpNumber,
-        fetch_batch: impl Fn(Arc<Mutex<Source<S>>>) -> Operation + Send + Sync + 'static,
+        fetch_batch: impl Fn(Arc<Mutex<Source<S, T>>>, u64) -> Operation + Send + Sync + 'static,
     ) -> Self {
-        let source = Arc::new(Mutex::new(Source { stream, is_awaiting: false }));
+        let source = Arc::new(Mutex::new(Source { stream, batch_count: 0, last_batch: None }));
         let fetched_source = Arc::clone(&source);
         Self(ProcessLocal::new(Methods {
-            fetch_batch: Box::new(move || fetch_batch(Arc::clone(&fetched_source))),
+            fetch_batch: Box::new(move |index| fetch_batch(Arc::clone(&fetched_source), index)),
             find_awaited_op: Box::new(move || {
                 let source = source.try_lock().ok()?;
-                source.is_awaiting.then(|| get_next_op(&source.stream))
+                source.last_batch.is_none().then(|| get_next_op(&source.stream))
             }),
         }))
     }
@@ -50,25 +52,29 @@ impl Subscription {
 
 #[pymethods]
 impl Subscription {
-    fn fetch_batch(&self) -> PyResult<Operation> {
-        Ok((self.0.get_value()?.fetch_batch)())
+    /// Returns the batch at `batch_index`, which is the last fetched one or the next.
+    fn fetch_batch(&self, batch_index: u64) -> PyResult<Operation> {
+        Ok((self.0.get_value()?.fetch_batch)(batch_index))
     }
 
-    /// Returns the op that the last fetch had reached, if that fetch ended without a batch.
+    /// Returns the op that the stream has reached, unless the last fetch has ended with a batch.
     fn find_awaited_op(&self) -> PyResult<Option<u64>> {
         Ok((self.0.get_value()?.find_awaited_op)().map(|op| op.0))
     }
 }
 
 async fn fetch_from<S, T, E>(
-    source: Arc<Mutex<Source<S>>>,
-    fetch_batch: impl AsyncFnOnce(&mut S) -> Result<T, E>,
-) -> Result<T, E> {
+    source: Arc<Mutex<Source<S, T>>>,
+    batch_index: u64,
+    fetch_batch: impl AsyncFnOnce(&mut S) -> Result<Vec<T>, E>,
+) -> Result<Arc<Vec<T>>, E> {
     let mut source = source.lock().await;
-    source.is_awaiting = true;
-    let batch = fetch_batch(&mut source.stream).await?;
-    source.is_awaiting = false;
-    Ok(batch)
+    if batch_index >= source.batch_count {
+        source.last_batch = None;
+        source.last_batch = Some(Arc::new(fetch_batch(&mut source.stream).await?));
+        source.batch_count += 1;
+    }
+    Ok(source.last_batch.clone().expect("batch_index is that of the last batch"))
 }
 
 /// Subscribes to the records of a plain log, or else to the requests of any state machine.
@@ -79,7 +85,7 @@ pub(crate) fn subscribe_to_records(
     replica: Option<u8>,
     start: Start,
 ) -> PyResult<Subscription> {
-    let (op, index, consumed_timestamp_ns, _) = start;
+    let (op, index, consumed_timestamp_ns) = start;
     let (clients, position) = (session.get_clients()?, Position { op: OpNumber(op), index });
     let mut subscription = if is_plain_log {
         clients.log.subscribe(position)
@@ -95,21 +101,21 @@ pub(crate) fn subscribe_to_records(
     Ok(Subscription::new(
         subscription,
         |subscription| subscription.get_position().op,
-        |source| {
-            let future = fetch_from(source, vsrlog::Subscription::next_batch);
-            Operation::new(future, convert_records)
+        |source, batch_index| {
+            let future = fetch_from(source, batch_index, vsrlog::Subscription::next_batch);
+            Operation::new(future, |records, py| convert_records(&records, py))
         },
     ))
 }
 
 pub(crate) fn convert_records(
-    records: Vec<Record>,
+    records: &[Record],
     py: Python<'_>,
 ) -> Vec<(u64, u32, u64, Py<PyBytes>)> {
-    let convert_record = |Record { position, timestamp, body, .. }| {
-        (position.op.0, position.index, timestamp.0, PyBytes::new(py, &body).unbind())
+    let convert_record = |Record { position, timestamp, body, .. }: &Record| {
+        (position.op.0, position.index, timestamp.0, PyBytes::new(py, body).unbind())
     };
-    records.into_iter().map(convert_record).collect::<Vec<_>>()
+    records.iter().map(convert_record).collect::<Vec<_>>()
 }
 
 /// With `as_buffers`, a batch has one row: the position and the timestamp of its last transfer, and all of them as bytes.
@@ -121,20 +127,19 @@ pub(crate) fn subscribe_to_transfers(
     as_buffers: bool,
     start: Start,
 ) -> PyResult<Subscription> {
-    let (op, index, consumed_timestamp_ns, is_op_consumed) = start;
+    let (op, index, consumed_timestamp_ns) = start;
     let export =
         get_reader(session, replica)?.export_transfers(Position { op: OpNumber(op), index });
     let export = if allow_incomplete { export.allow_incomplete() } else { export };
     let export = match consumed_timestamp_ns.map(vsrlog::Timestamp) {
-        Some(timestamp) if is_op_consumed => export.skip_consumed_op(timestamp),
         Some(timestamp) => export.skip_consumed_transfer(timestamp),
         None => export,
     };
-    Ok(Subscription::new(export, TransferExport::get_next_op, move |source| {
-        let future = fetch_from(source, TransferExport::next_batch);
+    Ok(Subscription::new(export, TransferExport::get_next_op, move |source, batch_index| {
+        let future = fetch_from(source, batch_index, TransferExport::next_batch);
         if !as_buffers {
             return Operation::new(future, |transfers, _| {
-                transfers.into_iter().map(convert_transfer).collect::<Vec<_>>()
+                transfers.iter().copied().map(convert_transfer).collect::<Vec<_>>()
             });
         }
         Operation::new(future, |transfers, py| {

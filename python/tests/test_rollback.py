@@ -131,5 +131,7 @@ def test_subscription_that_lost_a_batch_to_an_exception_detects_a_rollback(log_c
     for _ in range(5):
         run_command(log_cluster, "append", "new")
 
+    # The batch was fetched before the rollback.
+    assert next(subscription).body == b"interrupted"
     with pytest.raises(RolledBackError):
         next(subscription)

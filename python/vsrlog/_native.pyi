@@ -84,7 +84,7 @@ class Session:
 
 @final
 class Subscription:
-    def fetch_batch(self) -> Operation: ...
+    def fetch_batch(self, batch_index: int) -> Operation: ...
     def find_awaited_op(self) -> int | None: ...
 
 @final
@@ -126,14 +126,14 @@ def subscribe_to_records(
     session: Session,
     is_plain_log: bool,
     replica: int | None,
-    start: tuple[int, int, int | None, bool],
+    start: tuple[int, int, int | None],
 ) -> Subscription: ...
 def subscribe_to_transfers(
     session: Session,
     replica: int | None,
     allow_incomplete: bool,
     as_buffers: bool,
-    start: tuple[int, int, int | None, bool],
+    start: tuple[int, int, int | None],
 ) -> Subscription: ...
 def find_op_at_time(session: Session, timestamp_ns: int) -> Operation: ...
 def find_op_before_time(session: Session, timestamp_ns: int) -> Operation: ...

@@ -1,8 +1,8 @@
 """Ordered streams of committed items, which continue across failovers with no gap or duplicate.
 
 An exception can interrupt a fetch after the native subscription has advanced, so the position of
-record is the one kept here. After such an exception, the next fetch subscribes again from it,
-and compares the last consumed item to detect a rollback of all disks.
+record is the one kept here. The native subscription retains its last batch, and returns it again
+until this module has stored it.
 
 CPython runs a signal handler at the start of a function, after a call of a builtin and in a loop.
 None of these may come between the removal of an item from the buffer and its return.
@@ -15,7 +15,6 @@ from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from . import _native
 from .call import Call, Fetch
-from .errors import TrimmedError
 
 
 class Position(NamedTuple):
@@ -50,8 +49,8 @@ class Record(NamedTuple):
 # The first two fields of an item are its position.
 T = TypeVar("T", bound=tuple[Any, ...])
 
-# A position, the timestamp of the item there if that is consumed, and whether its whole op is.
-_NativeStart = tuple[int, int, int | None, bool]
+# A position, and the timestamp of the item there if that is consumed.
+_NativeStart = tuple[int, int, int | None]
 
 
 class AsyncSubscription(Generic[T]):
@@ -67,17 +66,14 @@ class AsyncSubscription(Generic[T]):
         *,
         is_export: bool = False,
     ) -> None:
-        self._subscribe = subscribe
         op, index = start if isinstance(start, tuple) else (start, 0)
         self._position = (op, index if consumed_timestamp_ns is None else index + 1)
-        self._last_item: _NativeStart = (op, index, consumed_timestamp_ns, False)
-        self._awaited_op = 0
-        self._fallback_op = 0
         self._is_export = is_export
         self._convert_row = convert_row
         self._owner = owner
-        self._source: _native.Subscription = subscribe(self._last_item)
-        self._is_fetch_incomplete = False
+        self._source: _native.Subscription = subscribe((op, index, consumed_timestamp_ns))
+        self._operation: _native.Operation | None = None
+        self._batch_count = 0
         self._buffer: deque[T] = deque()
         self._lock = _native.WaiterLock()
 
@@ -104,47 +100,21 @@ class AsyncSubscription(Generic[T]):
             with self._lock.acquire_guard("subscription"):
                 # A prefetched batch is ready at once, so a backlog would block the event loop.
                 await asyncio.sleep(0)
-                try:
-                    await self._start_fetch()
-                except TrimmedError:
-                    if not self._skip_passed_ops():
-                        raise
+                await self._start_fetch()
 
     def _start_fetch(self) -> Call[None]:
-        if self._is_fetch_incomplete:
-            # A source that has returned no batch keeps its progress, its replica and its timeout.
-            if (op := self._source.find_awaited_op()) is not None:
-                self._awaited_op = max(self._awaited_op, op)
-                # An export's position passes no op without transfers, which a restore may discard.
-                if not self._is_export:
-                    self._position = max(self._position, (op, 0))
-            else:
-                self._source = self._subscribe(self._get_restart_arguments())
-                self._fallback_op = self._awaited_op
-        self._is_fetch_incomplete = True
-        return Fetch(self._source.fetch_batch(), self._store_rows, self._owner)
-
-    def _get_restart_arguments(self) -> _NativeStart:
-        op, _, timestamp_ns, _ = self._last_item
-        # The ops that the position has passed since that item may be trimmed.
-        if timestamp_ns is None or self._position[0] > op + 1:
-            return (*self._position, None, False)
-        return self._last_item
-
-    def _skip_passed_ops(self) -> bool:
-        """Continue a restarted export at the op that it had reached, if that is a later one."""
-        if self._fallback_op <= self._position[0]:
-            return False
-        self._source = self._subscribe((self._fallback_op, 0, None, False))
-        self._fallback_op = 0
-        self._is_fetch_incomplete = False
-        return True
+        if self._operation is not None:
+            # An exception may have left it incomplete, and then it blocks the source.
+            self._operation.cancel_future()
+            # An export's position passes no op without transfers, which a restore may discard.
+            if not self._is_export and (op := self._source.find_awaited_op()) is not None:
+                self._position = max(self._position, (op, 0))
+        self._operation = self._source.fetch_batch(self._batch_count)
+        return Fetch(self._operation, self._store_rows, self._owner)
 
     def _store_rows(self, rows: list[Any]) -> None:
-        op, index, timestamp_ns = rows[-1][:3]
         self._buffer = deque(map(self._convert_row, rows))
-        self._last_item = (op, index, timestamp_ns, True)
-        self._is_fetch_incomplete = False
+        self._batch_count += 1
 
     def _take_item(self) -> T:
         item = self._buffer[0]
@@ -187,8 +157,4 @@ class Subscription(Generic[T]):
     def _fill_buffer(self) -> None:
         while not self._inner._buffer:
             with self._inner._lock.acquire_guard("subscription"):
-                try:
-                    self._inner._start_fetch().wait()
-                except TrimmedError:
-                    if not self._inner._skip_passed_ops():
-                        raise
+                self._inner._start_fetch().wait()
