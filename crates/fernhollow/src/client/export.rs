@@ -13,7 +13,7 @@ use super::history::check_progress;
 use super::{LedgerClient, LedgerError};
 use crate::decisions::ExportedTransfer;
 use crate::wire::history::{ExportPage, ExportRange};
-use crate::wire::{Operation, encode_request};
+use crate::wire::{Operation, Write, encode_request};
 
 /// The pages that are requested ahead of the consumer.
 const MAX_PENDING_PAGE_COUNT: usize = 4;
@@ -35,6 +35,8 @@ pub struct TransferExport {
     /// The highest op that a replica has reported as applied since the export began or rewound.
     applied_op: OpNumber,
     has_received_page: bool,
+    /// The argument of [`Self::skip_consumed_transfer`], and the position of that transfer.
+    consumed_transfer: Option<(Position, Timestamp)>,
     /// Has the position after `transfers`.
     rollback_check: RollbackCheck,
     /// Consecutive, from [`Self::get_page_op`] on.
@@ -58,6 +60,7 @@ impl TransferExport {
     /// If the export has already fetched transfers.
     pub fn skip_consumed_transfer(mut self, timestamp: Timestamp) -> Self {
         self.rollback_check.skip_consumed_item(timestamp, false);
+        self.consumed_transfer = Some((self.rollback_check.get_request_position(), timestamp));
         Self { pending_pages: VecDeque::new(), ..self }
     }
 
@@ -130,6 +133,26 @@ impl TransferExport {
         }
     }
 
+    /// Moves past the deleted op of the consumed transfer, if the log shows that its request had no later item. Returns
+    /// whether it has.
+    async fn skip_consumed_deleted_op(&mut self) -> Result<bool, ClientError> {
+        let next_position = self.rollback_check.get_request_position();
+        let Some((position, timestamp)) =
+            self.consumed_transfer.filter(|(position, _)| position.to_next() == next_position)
+        else {
+            return Ok(false);
+        };
+        let request = self.client.client.find_request(position.op, timestamp).await?;
+        let is_op_consumed = request.is_some_and(|request| {
+            matches!(Write::decode(&request), Ok(Write::CreateTransfers(transfers))
+                if transfers.count_transfers() == next_position.index as usize)
+        });
+        if is_op_consumed {
+            self.rollback_check.skip_positions_before((position.op + 1).into());
+        }
+        Ok(is_op_consumed)
+    }
+
     /// Waits for one page. It may have no transfers, or even cover no op.
     async fn fetch_page(&mut self) -> Result<(), LedgerError> {
         if self.pending_pages.is_empty() {
@@ -168,7 +191,11 @@ impl TransferExport {
         match check_progress(&progress, ops.first_op) {
             Err(LedgerError::IncompleteHistory { .. }) if self.allows_incomplete => {}
             Err(LedgerError::Client(error)) => {
-                return Ok(self.rollback_check.skip_unreadable_items(error)?);
+                let result = self.rollback_check.skip_unreadable_items(error);
+                if result.is_err() && self.skip_consumed_deleted_op().await? {
+                    return Ok(());
+                }
+                return Ok(result?);
             }
             result => result?,
         }
@@ -214,6 +241,7 @@ impl LedgerClient {
             has_tried_import: false,
             applied_op: OpNumber(0),
             has_received_page: false,
+            consumed_transfer: None,
             rollback_check: RollbackCheck::new(start).with_archived_items(),
             pending_pages: VecDeque::new(),
             transfers: Vec::new(),

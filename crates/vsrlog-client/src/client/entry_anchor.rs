@@ -7,14 +7,15 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tokio::sync::{Mutex, oneshot};
 use vsrlog_core::client::{CallError, PollResponder};
-use vsrlog_core::entry::EntryRange;
+use vsrlog_core::entry::{Entry, EntryKind, EntryRange};
 use vsrlog_core::types::{OpNumber, Timestamp};
 
 use super::poller::{PollTarget, Poller, TimeLimit};
 use super::rollback_check::watch_missing_op;
-use super::{ClientError, Position};
+use super::{Client, ClientError, Position};
 
 /// The bounds of the delay between two attempts to read an entry that is not committed or not available.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -97,12 +98,33 @@ async fn read_timestamp(mut poller: Poller, op: OpNumber) -> Option<Timestamp> {
     }
 }
 
-/// Polls for the timestamp of the entry at `op`. Returns `None` if that entry is trimmed, damaged or in a restore's gap.
+impl Client {
+    /// Returns the body of the request at `op`, if the log retains that entry and it has `timestamp`.
+    #[doc(hidden)]
+    pub async fn find_request(&self, op: OpNumber, timestamp: Timestamp) -> Result<Option<Bytes>, ClientError> {
+        let mut poller = Poller::new(self.clone(), None, TimeLimit::Reply);
+        let entry = poll_fn(|context| poll_entry(context, &mut poller, op)).await?;
+        let is_expected = |entry: &Entry| {
+            (entry.get_header().kind, entry.get_header().timestamp) == (EntryKind::Request, timestamp)
+        };
+        Ok(entry.filter(is_expected).map(|entry| entry.get_body().clone()))
+    }
+}
+
 fn poll_timestamp(
     context: &mut Context<'_>,
     poller: &mut Poller,
     op: OpNumber,
 ) -> Poll<Result<Option<Timestamp>, ClientError>> {
+    poll_entry(context, poller, op).map_ok(|entry| entry.map(|entry| entry.get_header().timestamp))
+}
+
+/// Polls for the entry at `op`. Returns `None` if it is trimmed, damaged or in a restore's gap.
+fn poll_entry(
+    context: &mut Context<'_>,
+    poller: &mut Poller,
+    op: OpNumber,
+) -> Poll<Result<Option<Entry>, ClientError>> {
     let result = poller.poll_reply(context, &PollTarget::Entries { first_op: op });
     // A replica that is down would delay `Trimmed` for the whole timeout.
     if poller.find_status().is_some_and(|status| status.first_retained_op.is_some()) {
@@ -111,9 +133,8 @@ fn poll_timestamp(
     }
     Poll::Ready(match ready!(result) {
         Ok(reply) => {
-            let header =
-                EntryRange::decode(reply.body).ok().map(|entries| *entries[0].get_header());
-            Ok(header.filter(|header| header.op == op).map(|header| header.timestamp))
+            let entry = EntryRange::decode(reply.body).ok().map(|entries| entries[0].clone());
+            Ok(entry.filter(|entry| entry.get_header().op == op))
         }
         Err(ClientError::Call(
             CallError::Trimmed { .. } | CallError::LostHistory { .. } | CallError::DataDamaged,

@@ -348,7 +348,7 @@ impl RollbackCheck {
     }
 
     /// Records that there is no item from the request position on and before `end`.
-    pub(super) fn skip_positions_before(&mut self, end: Position) {
+    pub fn skip_positions_before(&mut self, end: Position) {
         self.fetch_position = self.fetch_position.max(end);
         self.covered_position = self.covered_position.max(end);
     }
