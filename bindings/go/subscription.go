@@ -16,7 +16,8 @@ type Subscription[T any] struct {
 	decode  decoder[[]T]
 	// The fetch that has started and whose result has not been returned.
 	fetch *Call[[]T]
-	// Whether that fetch repeats one whose timeout was not reported. Its own timeout is always reported.
+	// Whether that fetch repeats one whose timeout was not reported. Its own timeout is always reported, so it ends
+	// without items once the outage is over.
 	isRetry bool
 	// The items that were fetched and not returned.
 	buffer []T
@@ -75,6 +76,9 @@ func (subscription *Subscription[T]) fillBuffer(ctx context.Context) error {
 		}
 		if subscription.fetch == nil {
 			args := arguments{Handle: subscription.handle}
+			if subscription.isRetry {
+				args.Flags = argumentsReturnOnProgress
+			}
 			subscription.fetch = startCall(subscription.session, operationFetchBatch, args, nil, subscription.decode)
 		}
 		select {

@@ -28,6 +28,9 @@ type arguments struct {
 const (
 	// An export also returns what remains of the ops from which release 0.1.0 may have discarded transfers.
 	argumentsAllowIncomplete = 1
+
+	// A fetch returns no item, instead of waiting for one, once a replica answers or reports an idle log.
+	argumentsReturnOnProgress = 2
 )
 
 // The settings of a session. A field that is zero has its default.
@@ -472,7 +475,7 @@ const (
 	// Frees handle, and fails its incomplete fetch. It does not release the log of a writer.
 	operationFreeHandle operation = 3
 
-	// Returns the next records of the subscription handle, or the next TransferStates of the export handle. A handle has at most one incomplete fetch.
+	// Returns the next records of the subscription handle, or the next TransferStates of the export handle. It reads flags. A handle has at most one incomplete fetch.
 	operationFetchBatch operation = 4
 
 	// Appends all records or none, through the writer handle if that is not 0. It returns the first position.

@@ -227,7 +227,7 @@ enum VsrlogOperation
   VsrlogOperation_FreeHandle = 3,
   /**
    * Returns the next records of the subscription `handle`, or the next `TransferState`s of the export `handle`.
-   * A handle has at most one incomplete fetch.
+   * It reads `flags`. A handle has at most one incomplete fetch.
    */
   VsrlogOperation_FetchBatch = 4,
   /**
@@ -397,6 +397,10 @@ typedef struct VsrlogArguments {
  * An export also returns what remains of the ops from which release 0.1.0 may have discarded transfers.
  */
 #define VsrlogArguments_ALLOW_INCOMPLETE 1
+/**
+ * A fetch returns no item, instead of waiting for one, once a replica answers or reports an idle log.
+ */
+#define VsrlogArguments_RETURN_ON_PROGRESS 2
 
 /**
  * The outcome of a call. Its data follows it in memory: the items of the result, or the UTF-8 message of an error.

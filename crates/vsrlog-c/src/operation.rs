@@ -17,7 +17,7 @@ pub enum Operation {
     /// Frees `handle`, and fails its incomplete fetch. It does not release the log of a writer.
     FreeHandle = 3,
     /// Returns the next records of the subscription `handle`, or the next `TransferState`s of the export `handle`.
-    /// A handle has at most one incomplete fetch.
+    /// It reads `flags`. A handle has at most one incomplete fetch.
     FetchBatch = 4,
 
     /// Appends all records or none, through the writer `handle` if that is not 0. It returns the first position.

@@ -1,6 +1,7 @@
 //! A session, its handles, and the calls that the log and the ledger have in common.
 
 use std::collections::HashMap;
+use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use zerocopy::FromBytes;
 
 use crate::message::{Output, PendingCall, Request, complete_call, convert_call};
 use crate::operation::Operation;
-use crate::types::call::{ConnectSettings, ErrorKind};
+use crate::types::call::{Arguments, ConnectSettings, ErrorKind};
 use crate::{ledger, log, statement};
 
 pub(crate) enum Stream {
@@ -165,6 +166,11 @@ fn fetch_batch(session: &Arc<Session>, request: Request<'_>) -> Result<PendingCa
     let mut stream = (Arc::clone(stream).try_lock_owned())
         .map_err(|_| Output::from_invalid_request("another fetch is incomplete".into()))?;
     let mut receiver = sender.subscribe();
+    let returns_on_progress = request.arguments.flags & Arguments::RETURN_ON_PROGRESS != 0;
+    let progress: Pin<Box<dyn Future<Output = ()> + Send>> = match &mut *stream {
+        Stream::Records(subscription) => Box::pin(subscription.watch_progress()),
+        Stream::Transfers(export) => Box::pin(export.watch_progress()),
+    };
     let fetch = async move {
         match &mut *stream {
             Stream::Records(subscription) => {
@@ -177,8 +183,10 @@ fn fetch_batch(session: &Arc<Session>, request: Request<'_>) -> Result<PendingCa
     };
     Ok(Box::pin(async move {
         tokio::select! {
+            biased;
             output = fetch => output,
             _ = receiver.changed() => create_closed_error(),
+            () = progress, if returns_on_progress => Output::default(),
         }
     }))
 }

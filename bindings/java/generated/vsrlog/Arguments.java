@@ -27,6 +27,9 @@ record Arguments(
     /** An export also returns what remains of the ops from which release 0.1.0 may have discarded transfers. */
     public static final int ALLOW_INCOMPLETE = 1;
 
+    /** A fetch returns no item, instead of waiting for one, once a replica answers or reports an idle log. */
+    public static final int RETURN_ON_PROGRESS = 2;
+
     /** Checks the fields. */
     public Arguments {
         java.util.Objects.requireNonNull(position, "position");

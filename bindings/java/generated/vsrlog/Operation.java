@@ -12,7 +12,7 @@ enum Operation {
     WAIT_FOR_CAPACITY(2),
     /** Frees handle, and fails its incomplete fetch. It does not release the log of a writer. */
     FREE_HANDLE(3),
-    /** Returns the next records of the subscription handle, or the next TransferStates of the export handle. A handle has at most one incomplete fetch. */
+    /** Returns the next records of the subscription handle, or the next TransferStates of the export handle. It reads flags. A handle has at most one incomplete fetch. */
     FETCH_BATCH(4),
     /** Appends all records or none, through the writer handle if that is not 0. It returns the first position. */
     APPEND(32),

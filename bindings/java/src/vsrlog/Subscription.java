@@ -19,7 +19,10 @@ public final class Subscription<T> implements AutoCloseable {
     private final Codec.Decoder<List<T>> decoder;
     /** The fetch that has started and whose result has not been returned. */
     private CompletableFuture<List<T>> fetch;
-    /** Whether that fetch repeats one whose timeout was not reported. Its own timeout is always reported. */
+    /**
+     * Whether that fetch repeats one whose timeout was not reported. Its own timeout is always reported, so it ends
+     * without items once the outage is over.
+     */
     private boolean isRetry;
 
     Subscription(Session session, Operation operation, Arguments arguments, Codec.Decoder<List<T>> decoder) {
@@ -35,12 +38,24 @@ public final class Subscription<T> implements AutoCloseable {
 
     /** Like {@link #nextBatch()}, but returns an empty list after {@code timeout}. */
     public List<T> nextBatch(Duration timeout) throws InterruptedException {
+        long timeoutNs = Math.max(0, TimeUnit.NANOSECONDS.convert(timeout));
+        long startTimeNs = System.nanoTime();
+        List<T> batch = awaitFetch(timeoutNs);
+        if (batch.isEmpty() && fetch == null) {
+            return awaitFetch(timeoutNs - (System.nanoTime() - startTimeNs));
+        }
+        return batch;
+    }
+
+    /** Returns an empty list after {@code timeoutNs}, or if a repeated fetch has ended without items. */
+    private List<T> awaitFetch(long timeoutNs) throws InterruptedException {
         if (fetch == null || (!isRetry && hasTimedOut(fetch))) {
             isRetry = fetch != null;
-            fetch = session.startCall(Operation.FETCH_BATCH, Arguments.builder().handle(handle).build(), decoder);
+            int flags = isRetry ? Arguments.RETURN_ON_PROGRESS : 0;
+            fetch = session.startCall(Operation.FETCH_BATCH, Arguments.builder().handle(handle).flags(flags).build(), decoder);
         }
         try {
-            List<T> batch = fetch.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
+            List<T> batch = fetch.get(timeoutNs, TimeUnit.NANOSECONDS);
             fetch = null;
             return batch;
         } catch (TimeoutException error) {

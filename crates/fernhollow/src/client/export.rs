@@ -111,6 +111,13 @@ impl TransferExport {
         self.transfers.first().map_or(fetch_op, |transfer| transfer.op)
     }
 
+    /// See [`RollbackCheck::watch_progress`].
+    #[doc(hidden)]
+    pub fn watch_progress(&mut self) -> impl Future<Output = ()> + Send + use<> {
+        let receiver = self.rollback_check.watch_progress();
+        async { _ = receiver.await }
+    }
+
     /// Returns the first op of the next page.
     fn get_page_op(&self) -> OpNumber {
         self.rollback_check.get_request_position().op

@@ -25,6 +25,8 @@ pub struct Arguments {
 impl Arguments {
     /// An export also returns what remains of the ops from which release 0.1.0 may have discarded transfers.
     pub const ALLOW_INCOMPLETE: u32 = 1;
+    /// A fetch returns no item, instead of waiting for one, once a replica answers or reports an idle log.
+    pub const RETURN_ON_PROGRESS: u32 = 2;
 }
 
 /// The settings of a session. A field that is zero has its default.

@@ -101,11 +101,16 @@ async fn read_timestamp(mut poller: Poller, op: OpNumber) -> Option<Timestamp> {
 impl Client {
     /// Returns the body of the request at `op`, if the log retains that entry and it has `timestamp`.
     #[doc(hidden)]
-    pub async fn find_request(&self, op: OpNumber, timestamp: Timestamp) -> Result<Option<Bytes>, ClientError> {
+    pub async fn find_request(
+        &self,
+        op: OpNumber,
+        timestamp: Timestamp,
+    ) -> Result<Option<Bytes>, ClientError> {
         let mut poller = Poller::new(self.clone(), None, TimeLimit::Reply);
         let entry = poll_fn(|context| poll_entry(context, &mut poller, op)).await?;
         let is_expected = |entry: &Entry| {
-            (entry.get_header().kind, entry.get_header().timestamp) == (EntryKind::Request, timestamp)
+            (entry.get_header().kind, entry.get_header().timestamp)
+                == (EntryKind::Request, timestamp)
         };
         Ok(entry.filter(is_expected).map(|entry| entry.get_body().clone()))
     }

@@ -62,6 +62,8 @@ pub(super) struct Poller {
     refresh: Option<(OpNumber, Instant)>,
     /// A task that ends at this time. Unlike a `Sleep`, it may be polled after its runtime has shut down.
     timer: Option<(Instant, JoinHandle<()>)>,
+    /// Whether a report of an idle log has restarted the wait since the last call of `take_idle_report`.
+    has_idle_report: bool,
 }
 
 impl Poller {
@@ -81,6 +83,7 @@ impl Poller {
             wait_start_time,
             refresh,
             timer,
+            has_idle_report: false,
         }
     }
 
@@ -101,6 +104,11 @@ impl Poller {
     /// Returns the last known state of the pending poll.
     pub(super) fn find_status(&self) -> Option<PollStatus> {
         self.pending_poll.as_ref()?.status
+    }
+
+    /// Returns whether a replica has reported an idle log since the last call.
+    pub(super) fn take_idle_report(&mut self) -> bool {
+        std::mem::take(&mut self.has_idle_report)
     }
 
     /// Cancels the pending poll, so that the next one may have another target.
@@ -214,6 +222,7 @@ impl Poller {
         }
         let id = poll.call.as_ref().and_then(Call::find_id);
         let status = driver.get_poll_status(id, poll.request, self.wait_start_time.unwrap_or(now));
+        self.has_idle_report |= status.wait_start_time > self.wait_start_time.unwrap_or(now);
         (self.wait_start_time, poll.status) = (Some(status.wait_start_time), Some(status));
         let mut deadline = status.deadline;
         if let Some((earlier_op, refresh_deadline)) =

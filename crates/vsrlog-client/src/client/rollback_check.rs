@@ -56,6 +56,8 @@ pub struct RollbackCheck {
     passed_anchor_read: Option<(OpNumber, u64, Instant)>,
     /// It must succeed before the stream accepts a further reply.
     anchor_comparison: Option<AnchorComparison>,
+    /// See [`Self::watch_progress`].
+    progress_sender: Option<oneshot::Sender<()>>,
 }
 
 /// The other sources of evidence while the read of the last item gets no answer.
@@ -84,6 +86,7 @@ impl RollbackCheck {
             passed_anchor: EntryAnchor::default(),
             passed_anchor_read: None,
             anchor_comparison: None,
+            progress_sender: None,
         }
     }
 
@@ -121,6 +124,13 @@ impl RollbackCheck {
     /// Returns whether the next read is that of the last item.
     pub fn is_comparing(&self) -> bool {
         self.comparison.is_some()
+    }
+
+    /// Returns a receiver that completes when the stream next gets a reply or the report of an idle log.
+    pub fn watch_progress(&mut self) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.progress_sender = Some(sender);
+        receiver
     }
 
     pub(super) fn get_connection_number(&self) -> u64 {
@@ -186,6 +196,9 @@ impl RollbackCheck {
             self.anchor_comparison = None;
         }
         let result = poller.poll_reply(context, target);
+        if poller.take_idle_report() || matches!(result, Poll::Ready(Ok(_))) {
+            self.progress_sender.take().map(|sender| sender.send(()));
+        }
         // After a timeout, the poll is still pending.
         if let Some(status) = poller.find_status()
             && let Poll::Ready(result) = self.poll_evidence(context, poller.get_client(), status)

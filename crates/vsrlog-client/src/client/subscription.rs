@@ -192,6 +192,13 @@ impl Subscription {
         self.rollback_check.has_current_anchor()
     }
 
+    /// See [`RollbackCheck::watch_progress`].
+    #[doc(hidden)]
+    pub fn watch_progress(&mut self) -> impl Future<Output = ()> + Send + use<> {
+        let receiver = self.rollback_check.watch_progress();
+        async { _ = receiver.await }
+    }
+
     fn get_next_position(&self) -> Position {
         let fetch_position = self.rollback_check.get_covered_position();
         self.buffer.front().map_or(fetch_position, |record| record.position)
