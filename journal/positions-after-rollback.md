@@ -38,4 +38,40 @@ Now one type owns the position of every stream. When a new connection answers or
 
 Tests: `crates/vsrlog/tests/cluster/positions/rollbacks.rs` and `python/tests/test_rollback.py`.
 
-**Not detected.** A consumer that [resumes without a timestamp](bugs/caveats-6-resumed-consumer-skips-items.md), and a last item that is trimmed or damaged.
+## Anchors
+
+Two kinds of stream had nothing to compare: one that has had no item (clients3x-2), and one whose last item is deleted (break4-repairs-5). Each now compares the timestamp of a log entry, its anchor.
+
+| Option | Result |
+|---|---|
+| Fail if the log is shorter than the start | It misses a log that has grown again, and a start in the future is valid. |
+| The head in a replica's status | The reply is small, but the head is later than the start. A rollback to between the two would fail a consumer that has lost nothing. |
+| The timestamp in the reply to `CheckOp` | A replica keeps no headers in memory, and one of 0.2.0 would not send it. |
+| The last item before the start | Each kind of stream needs its own backward search, and a watch's prefix may never have had an event. |
+| The entry before the start, from the write-ahead log | Chosen. It is exact, and the same for every stream. A reply can have 512 KiB, so a task reads it only once the stream has found no item, and a client has one such read at a time. |
+
+A stream skips the deleted ops that it has already passed. After a rollback those may have had items, so a second anchor follows the passed ops, and is compared before such a skip.
+Watches have none, because the hub passes ops for 10,000 of them at once.
+
+**Not detected.** A bare position, and a stream whose last item and anchor are both trimmed or damaged.
+
+## Bare positions
+
+A bare position is a number without a timestamp. Claim: no client or replica can refuse every bare position from a lost history, and accept every one from its own.
+
+Let S be the disks of a stopped cluster, or a backup. A start from S is a function of S, the clocks, the random numbers and the requests. It cannot depend on an earlier start from S, because
+a rollback erases every trace of that one, and two restores share no storage.
+
+1. Take a run in which a consumer reads an item and stores the bare position p. Call it A.
+2. Return to S, and run B with the same clocks, random numbers and request sizes, but with other contents. B gives its own item the position p.
+3. A consumer of B that has read this item resumes at p, and must be served. The consumer of A resumes at p with the same messages, and must be refused. The cluster and the library
+   have the same inputs in both cases, so one of the two answers is wrong.
+
+So a check that never skips must refuse every bare position after the last start of all replicas. That is every `--from-op` and every `subscribe` in a cluster that has ever been restarted
+or restored, so ordinary use would meet the refusal.
+
+Random numbers can only make step 2 unlikely. A restore does that with its [gap](positions-after-restore.md#the-size-of-the-gap), and two draws among fewer than 2^53 ops are equal with a probability above 2^-53.
+A restart cannot, because disk format 4 and replicas of 0.2.0 need consecutive ops, so there B reuses p with certainty.
+
+Refusing each start beyond a confirmed primary's head would catch the cases in which B has not reached p yet, and lower 1 in 16,000 for two restores to about 1 in 280 million. It was not built.
+It refuses valid starts in the future, needs a quorum where `resolve_position` needs none, and does not help once the log has passed p, as in the reproduction `caveats-6`.

@@ -1,13 +1,14 @@
 //! A consumer that follows a plain log through a failover and through its own restart.
 
 use vsrlog::testing::TestCluster;
-use vsrlog::{CallError, ClientError, LogClient, OpNumber, PlainLog, Position};
+use vsrlog::{CallError, ClientError, LogClient, OpNumber, PlainLog, Position, Timestamp};
 
 /// Store the result and the position in one transaction, and each record takes effect once.
 #[derive(Default)]
 struct Progress {
     events: Vec<String>,
-    position: Position,
+    /// The position and the timestamp of the last record. The timestamp detects a rollback of all disks.
+    last_record: Option<(Position, Timestamp)>,
 }
 
 async fn consume_events(
@@ -15,11 +16,14 @@ async fn consume_events(
     progress: &mut Progress,
     event_count: usize,
 ) -> Result<(), ClientError> {
-    let mut subscription = log.subscribe(progress.position);
+    let mut subscription = match progress.last_record {
+        Some((position, timestamp)) => log.subscribe(position).skip_consumed_record(timestamp),
+        None => log.subscribe(OpNumber(1)),
+    };
     while progress.events.len() < event_count {
         let record = subscription.next_record().await?;
         progress.events.push(String::from_utf8_lossy(&record.body).into_owned());
-        progress.position = record.position.to_next();
+        progress.last_record = Some((record.position, record.timestamp));
     }
     Ok(())
 }
@@ -45,7 +49,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     // The log keeps every record until an operator removes it.
     let operator = LogClient::connect(&cluster.get_config().to_operator_config()).await?;
-    operator.trim(progress.position.op).await?;
+    let (last_position, _) = progress.last_record.ok_or("the consumer has no record")?;
+    operator.trim(last_position.op).await?;
     let bounds = log.get_bounds().await?;
     let primary = cluster.wait_until_ready()?;
     let result = log.subscribe(OpNumber(1)).with_replica(primary).next_record().await;
