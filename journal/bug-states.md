@@ -532,10 +532,10 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break2-sessions-1 | hang | `python_trim_waits_behind_refused_append` | [Fixed](bugs/break2-sessions-1-trim-waits-behind-refused-append.md) |
 | break2-sessions-2 | wrong | `python_stream_fails_after_ctrl_c_and_trim` | [Fixed](bugs/break2-sessions-2-false-trimmed-error-in-export.md) |
 | clients3x-1 | loss | `old_import_is_paid_again_beside_other_sessions` | [Fixed](bugs/clients3x-1-old-import-is-paid-again-beside-other-sessions.md) |
-| clients3x-2 | wrong | `follower_without_item_skips_after_rollback` | [Open](bugs/clients3x-2-follower-without-item-skips-after-rollback.md) |
+| clients3x-2 | wrong | `follower_without_item_skips_after_rollback` | [Fixed](bugs/clients3x-2-follower-without-item-skips-after-rollback.md) |
 | clients3x-3 | wrong | `zeroed_balances_do_not_stop_running_import` | [Fixed](bugs/clients3x-3-zeroed-balances-do-not-stop-running-import.md) |
 | clients3x-4 | wrong | `control_sum_accepts_shifted_accounts` | [Fixed](bugs/clients3x-4-control-sum-accepts-shifted-accounts.md) |
-| clients3x-5 | other | `resumed_export_fails_after_deletion` | [Open](bugs/clients3x-5-resumed-export-fails-after-deletion.md) |
+| clients3x-5 | other | `resumed_export_fails_after_deletion` | [Partly fixed](bugs/clients3x-5-resumed-export-fails-after-deletion.md) |
 | clients3x-6 | wrong | `go_polling_subscriber_misses_outage` | [Fixed](bugs/clients3x-6-go-subscriber-misses-outage.md) |
 | break2-keys-1 | loss | `former_sole_voter_refuses_current_members` | [Fixed](bugs/break2-keys-1-former-sole-voter-refuses-members.md) |
 | break2-keys-2 | hang | `voter_refuses_member_with_reused_id` | [Fixed](bugs/break2-keys-2-voter-refuses-reused-id.md) |
@@ -562,7 +562,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break3-clients-4 | wrong | `reverted_balances_do_not_stop_running_import` | [Fixed](bugs/break3-clients-4-reverted-balances-do-not-take-over.md) |
 | break3-clients-5 | other | `finished_balances_with_zero_stop_other_file` | [Open](bugs/break3-clients-5-finished-balances-with-zero-stop-other-file.md) |
 | break3-clients-6 | other | `round_numbers_after_amounts_are_refused` | [Fixed](bugs/break3-clients-6-round-numbers-after-amounts-are-refused.md) |
-| break3-clients-7 | other | `java_read_reports_second_past_outage` | [Open](bugs/break3-clients-7-java-read-reports-second-past-outage.md) |
+| break3-clients-7 | other | `java_read_reports_second_past_outage` | [Fixed](bugs/break3-clients-7-java-read-reports-second-past-outage.md) |
 | break3-disks-1 | hang | `wrapped_log_retention_keeps_disk_full` | [Fixed](bugs/break3-disks-1-wrapped-log-stays-full.md) |
 | break3-disks-2 | hang | `queued_deletion_appends_time_steps` | [Fixed](bugs/break3-disks-2-queued-deletion-appends-time-steps.md) |
 | break3-disks-3 | other | `statement_after_empty_deletion_is_trimmed` | [Partly fixed](bugs/break3-disks-3-statement-after-empty-deletion-is-trimmed.md) |
@@ -579,7 +579,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break4-repairs-2 | wrong | `split_amount_with_two_commas_is_paid` | [Fixed](bugs/break4-repairs-2-split-amount-with-two-commas.md) |
 | break4-repairs-3 | other | `two_numeric_columns_are_refused` | [Open, no fix is possible](bugs/break4-repairs-3-two-numeric-columns-are-refused.md) |
 | break4-repairs-4 | hang | `member_add_replaces_key_issued_for_entry` | [Open](bugs/break4-repairs-4-member-add-replaces-key-issued-for-entry.md) |
-| break4-repairs-5 | wrong | `python_export_skips_after_rollback_and_deletion` | [Open](bugs/break4-repairs-5-python-export-skips-after-rollback-and-deletion.md) |
+| break4-repairs-5 | wrong | `python_export_skips_after_rollback_and_deletion` | [Fixed](bugs/break4-repairs-5-python-export-skips-after-rollback-and-deletion.md) |
 | break4-ledger-2 | hang | `slow_archive_starves_consumers` | [Open](bugs/break4-ledger-2-slow-archive-starves-consumers.md) |
 | break5-1 | wrong | `split_amount_before_fee_column_is_paid` | [Fixed](bugs/break5-1-split-amount-before-fee-column.md) |
 | break5-2 | other | `cost_centre_and_tax_are_refused` | [Fixed](bugs/break5-2-cost-centre-and-tax-are-refused.md) |
