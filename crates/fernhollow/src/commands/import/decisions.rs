@@ -66,6 +66,9 @@ pub(super) async fn read_histories(
 ) -> anyhow::Result<Vec<AttemptHistory>> {
     let mut histories = vec![read_legacy_history(client, attempts, file).await?];
     let (mut rows_hash, mut is_paid) = (None, Vec::new());
+    // With guards, each attempt has seen all payments of the earlier ones.
+    let has_guards = attempts.iter().all(|attempt| attempt.guard.is_some());
+    let mut payment_count = 0;
     for attempt in attempts {
         let Some(summary) = attempt.file else { continue };
         // An attempt omits the rows that an earlier attempt with the same file has paid.
@@ -87,8 +90,14 @@ pub(super) async fn read_histories(
             },
         )
         .await?;
+        // An attempt omits one row for each earlier payment. If all its other rows are decided, it has not used the
+        // remaining ids, although their time may be that of deleted history.
+        if has_guards && payment_count + history.decisions.len() == is_paid.len() {
+            history.deleted_indexes.clear();
+        }
         for decision in &history.decisions {
             is_paid[decision.index] = decision.result == TransferResult::Ok;
+            payment_count += usize::from(is_paid[decision.index]);
         }
         histories.push(history);
     }
