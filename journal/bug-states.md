@@ -365,6 +365,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break-import-9 | other | `concurrent_imports_supersede_each_other` | [Fixed](bugs/break-import-9-concurrent-attempts.md) |
 | break-import-10 | wrong | `corrected_remainder_is_still_reported_as_imported` | [Partly fixed, no complete fix is possible](bugs/break-import-10-corrected-remainder-still-unpaid.md) |
 | break-import-11 | hang | `finished_import_blocks_correction_after_reset` | [Fixed for transfers](bugs/break-import-11-finished-import-blocks-correction.md) |
+| break-import-11b | hang | `finished_balances_block_correction_after_reset` | [Open](bugs/break-import-11-finished-import-blocks-correction.md) |
 | break-import-12 | wrong | `file_cut_after_quote_passes_control_sum` | [Fixed](bugs/break-import-12-file-cut-after-quote.md) |
 | break-late-1 | other | `conditional_append_defeats_backpressure` | [Fixed](bugs/break-late-1-conditional-append-defeats-backpressure.md) |
 | break-late-2 | hang | `started_directories_are_displaced` | [Fixed](bugs/break-late-2-started-directories-are-displaced.md) |
@@ -508,7 +509,8 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | clients2-3 | wrong | `stray_quote_hides_row_after_quoted_comma` | [Fixed](bugs/clients2-3-stray-quotes-hide-row.md) |
 | clients2-4 | wrong | `short_row_pays_invoice_number` | [Fixed](bugs/clients2-4-short-row-pays-next-column.md) |
 | clients2-5 | other | `first_lost_record_is_reported_as_rollback` | [Fixed](bugs/clients2-5-first-lost-record-reported-as-rollback.md) |
-| clients2-6 | hang | `old_deletion_blocks_later_corrections` | [Open](bugs/clients2-6-old-deletion-blocks-corrections.md) |
+| clients2-6 | hang | `old_deletion_blocks_later_corrections` | [Fixed for transfers](bugs/clients2-6-old-deletion-blocks-corrections.md) |
+| clients2-6b | hang | `old_deletion_blocks_corrected_balances` | [Open](bugs/clients2-6-old-deletion-blocks-corrections.md) |
 | operator2-4 | loss | `previous_release_serves_retired_directories` | [Fixed](bugs/operator2-4-previous-release-serves-retired-directories.md) |
 | operator2-5 | loss | `forced_cluster_counts_removed_replica_as_voter` | [Fixed](bugs/operator2-5-removed-replica-counts-as-voter.md) |
 | break-final-4b | hang | `unconfirmed_checkpoint_hangs_beside_replaced_disk` | Open |
