@@ -1,13 +1,14 @@
 //! `fernhollow export`: the decided transfers and their results, as JSON Lines or CSV in log order.
 
 use std::io::{self, Write};
+use std::num::ParseIntError;
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 
 use anyhow::anyhow;
 use fernhollow::{ExportedTransfer, LedgerError, LostFields};
 use tokio::sync::oneshot;
-use vsrlog::{OpNumber, ReplicaId, Timestamp};
+use vsrlog::{OpNumber, Position, ReplicaId, Timestamp};
 use vsrlog_cli::{
     ClientArguments, exit_between_batches_on_signal, exit_when_output_closes, report_outage,
     write_whole_batch,
@@ -23,10 +24,11 @@ const TYPICAL_LINE_SIZE: usize = 320;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// The first op to export.
-    #[arg(long, value_name = "OP", default_value_t = 1)]
-    from_op: u64,
-    /// Skip the op of --from-op, which was consumed with this `timestamp_ns`. Fail if a rollback has removed it.
+    /// The first op to export, or OP.INDEX for the `op` and the `item_index` of the first transfer.
+    #[arg(long, value_name = "OP[.INDEX]", default_value = "1", value_parser = parse_start)]
+    from_op: Start,
+    /// Skip the transfer at OP.INDEX, which was consumed with this `timestamp_ns`. Fail if a rollback has removed it.
+    /// If --from-op has no INDEX, skip all transfers of that op.
     #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "from_op", conflicts_with = "from_time")]
     consumed_time: Option<u64>,
     /// Begin with the first transfer at or after this log time: RFC 3339 in UTC, such as
@@ -49,6 +51,19 @@ pub(crate) struct Arguments {
     format: FormatArguments,
     #[command(flatten)]
     client: ClientArguments,
+}
+
+/// The value of `--from-op`.
+#[derive(Clone, Copy)]
+struct Start {
+    op: OpNumber,
+    item_index: Option<u32>,
+}
+
+fn parse_start(text: &str) -> Result<Start, ParseIntError> {
+    let (op, item_index) =
+        text.split_once('.').map_or((text, None), |(op, index)| (op, Some(index)));
+    Ok(Start { op: OpNumber(op.parse()?), item_index: item_index.map(str::parse).transpose()? })
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -109,11 +124,14 @@ fn fetch_transfers(
         let write_op = if follow { u64::MAX } else { client.get_summary().await?.time.write_op };
         let last_op = OpNumber(write_op.min(to_op.unwrap_or(u64::MAX)));
         let mut export = client.export_transfers(match from_time {
-            Some(timestamp_ns) => client.find_export_start(timestamp_ns).await?,
-            None => OpNumber(from_op),
+            Some(timestamp_ns) => client.find_export_start(timestamp_ns).await?.into(),
+            None => Position { op: from_op.op, index: from_op.item_index.unwrap_or(0) },
         });
-        if let Some(timestamp_ns) = consumed_time {
-            export = export.skip_consumed_op(Timestamp(timestamp_ns));
+        if let Some(timestamp) = consumed_time.map(Timestamp) {
+            export = match from_op.item_index {
+                Some(_) => export.skip_consumed_transfer(timestamp),
+                None => export.skip_consumed_op(timestamp),
+            };
         }
         if allow_incomplete {
             export = export.allow_incomplete();
