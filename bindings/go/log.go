@@ -2,7 +2,6 @@ package vsrlog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 )
@@ -117,14 +116,15 @@ func (log *LogClient) DeleteOffset(ctx context.Context, consumer string) error {
 }
 
 // LogWriter is the only client that may append to a log. The log holds a prefix of its appends, so a success confirms
-// all earlier ones. After one has failed, or the context of Append has ended, new ones fail with [ErrorKindWriterStopped].
+// all earlier ones. After one has failed, or the context of its Append or [Call.Wait] has ended, new ones
+// fail with [ErrorKindWriterStopped].
 type LogWriter struct {
 	// The position of the last record before this writer, or the zero position. A recovery replays up to there.
 	PreviousPosition Position
 
 	session *session
 	args    arguments
-	// Whether the context of an Append has ended, which the native writer does not see.
+	// Whether the context of a wait for an append has ended, which the native writer does not see.
 	isCancelled atomic.Bool
 }
 
@@ -137,14 +137,10 @@ func (log *LogClient) AcquireWriter(ctx context.Context) (*LogWriter, error) {
 
 // Append is like [LogClient.Append]. It starts even if ctx has ended, so that no later append follows a gap.
 func (writer *LogWriter) Append(ctx context.Context, records ...[]byte) (Position, error) {
-	position, err := writer.StartAppend(records...).Wait(ctx)
-	if errors.Is(err, ErrorKindCancelled) {
-		writer.isCancelled.Store(true)
-	}
-	return position, err
+	return writer.StartAppend(records...).Wait(ctx)
 }
 
-// StartAppend is like [LogClient.StartAppend].
+// StartAppend is like [LogClient.StartAppend]. To poll the call without stopping the writer, use [Call.Done].
 func (writer *LogWriter) StartAppend(records ...[]byte) *Call[Position] {
 	if writer.isCancelled.Load() {
 		call := &Call[Position]{done: make(chan struct{})}
@@ -152,7 +148,9 @@ func (writer *LogWriter) StartAppend(records ...[]byte) *Call[Position] {
 		close(call.done)
 		return call
 	}
-	return startCall(writer.session, operationAppend, writer.args, encodeRecords(records), decodePosition)
+	call := startCall(writer.session, operationAppend, writer.args, encodeRecords(records), decodePosition)
+	call.isCancelled = &writer.isCancelled
+	return call
 }
 
 // ReleaseLog ends this writer after its earlier appends, and lets clients append without a writer again.

@@ -38,6 +38,8 @@ type Call[T any] struct {
 	done   chan struct{}
 	result T
 	err    error
+	// If it is not nil, Wait sets it when its context ends first.
+	isCancelled *atomic.Bool
 }
 
 // Done returns a channel that is closed when the call is complete.
@@ -55,6 +57,9 @@ func (call *Call[T]) Wait(ctx context.Context) (T, error) {
 	case <-call.done:
 		return call.result, call.err
 	default:
+		if call.isCancelled != nil {
+			call.isCancelled.Store(true)
+		}
 		var zero T
 		return zero, newContextError(ctx, ExecutionUnknown)
 	}
