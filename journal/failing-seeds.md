@@ -47,6 +47,7 @@ committed entry, but a run ends at its first violation. Any change of the schedu
 | 224680 | [A sole voter never received its membership](bugs/seed-224680-sole-voter-lacks-membership.md) | `restarted_sole_voter_learns_its_epoch` |
 | 270622 | [Giving up the log of a required peer voided a vote](bugs/seed-270622-required-peer-excluded.md) | `view_starts_without_the_damaged_entry_of_a_required_peer` |
 | 11549 (inferred), 50449, 303049, 575299, 598949, 71949, 272599 | The check: the queue for a slow backup includes the headers of small entries, and its bound did not | `queue_of_small_requests_for_a_slow_backup_is_within_its_bound` |
+| 760199 (inferred) | The same check. The seed queued 505,850 bytes, and its bound is 510,614 with the headers, instead of 503,318. No known schedule exceeds that. | `queue_of_an_entry_point_is_within_its_bound` |
 | 310599 | The check: a client's probes share its link of 21 KB/s with a sample of the latency. One such sample of five is now ignored. | `latency_on_the_narrow_link_of_a_client_returns_to_normal` |
 | 990265, 60229 (both inferred from their description) | The check of commits through a demotion stopped every replica with an intact copy of a chunk, and still required answers | `commits_are_required_only_while_a_running_replica_has_an_intact_chunk` |
 | 247299; inferred: 80099, 108749, 142999, 169899 | The check: the links had room for heartbeats of twice their encoded size, so they carried more than the capacity from which the bound on admitted bytes follows. With 500 bytes for each, none of 100 schedules fails, against 43 of 200. | `windows_do_not_admit_a_backlog_at_several_entry_points` |
@@ -61,8 +62,7 @@ The scripts are expected to fail.
 | Seeds | Cause | Script |
 |---|---|---|
 | 8020730 of release 0.2.0 | [No replica recomputes a chunk from its whole log](bugs/seed-8020730-transfer-replaces-recomputing-replay.md) | `chunk_without_an_intact_copy_is_recomputed_from_a_whole_log` |
-| 9017137 | The check: the only checkpoint is that of a nondeterministic standby, and the three other members have erased disks that compute another one. Nothing shows which is right, so all wait, but the driver requires progress. | None |
-| 760199 | Inferred: an entry point keeps sending bodies to a backup that trails, and queues 1.15 s of them. | None. Its parameters pass with 100 other schedules. |
+| 9017137 | The check: the only checkpoint is that of a nondeterministic standby, and the three other members have erased disks that compute another one. Nothing shows which is right, so all wait, but the driver requires progress. | `erased_voters_do_not_wait_beside_the_only_checkpoint_if_they_compute_another_one`, with three voters |
 | 18999; inferred from their parameters: 29199, 100849, 208399, 228549, 247749, 251199, 9001649 | A grant counts against the entry point's limit for two target latencies while its request is in transit. With 12 to 16 clients whose requests take about 0.3 s on their own links, and exceed two ranges, the goodput is 38% to 58% of those links' rate. By Little's law, such clients together get at most two ranges in each target latency, which is about 10 MB/s with the defaults. Counting a grant for one target latency would lift that, but would also grant more than a shared narrow link carries, which the entry point cannot tell apart. | `credit_saturates_the_narrow_links_of_many_clients`. `credit_uses_half_of_the_narrow_links_of_many_clients` limits the loss. |
 | 29300, 228814 | A sole voter beside demoted ones restarts with a clock that is ahead, and starts a view before it hears them. Log time follows that clock, although it is no majority of the configured voters. Guarantee 4 states this limit for a total outage. | `wrong_clocks_of_the_only_restarted_half_do_not_advance_log_time`, with three voters |
 

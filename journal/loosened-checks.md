@@ -230,6 +230,4 @@ All three are narrowed. Of the fixed seeds, only 1782 then failed, whose [bug](b
 |---|---|
 | `has_given_wrong_replies` | To changed logic, which must not leave a checksum of its replies. |
 | `accept_waiting_executable` | While any recovered replica answers. |
-| `accept_unproven_executable` | If any recovered replica has finished its check, is still comparing its replies, has the consent, or reports that most voters ran its executable. A refused start with changed logic no longer counts as another executable. |
-
-One of the first 5,000 seeds used each of the last two, both beside an absent member.
+| `accept_unproven_executable` | If any recovered replica has finished its check, is still comparing its replies, has the consent, or reports that most voters ran its executable. A start with changed logic counts as another executable only if it is reported as unchanged. Not counting it at all was too strict: in seed 3575, it ran on an initial directory, and all disks were then erased. |

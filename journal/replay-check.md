@@ -89,7 +89,7 @@ Four exceptions remain, because the alternative stops a correct cluster:
 
 - If all peers that could confirm a checkpoint have full disks, its owner answers with verified logic or the consent. Nothing else could receive the deletion that frees them.
 - A checkpoint of 0.2.0 is [presumed to be confirmed](bugs/break2-replay-3-upgrade-hangs-beside-replaced-disk.md) if the only peers that could have compared it are erased.
-- A replica whose log cannot reach a peer's checkpoint fetches that one, confirmed or not, and its copy then counts toward the quorum.
+- A replica whose log cannot reach any checkpoint fetches an unconfirmed one [if no running peer has another](bugs/lagging-replica-copies-minority-checkpoint.md), and its copy then counts toward the quorum.
 - The [output check](bugs/caveats-2-restored-replica-pays-twice.md) releases a reply after 400 ms. Its reference can be a single replica, whose failure the cluster must survive.
 
 ## What failed

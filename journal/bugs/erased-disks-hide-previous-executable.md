@@ -7,5 +7,10 @@
   It then needs an unchanged majority, a finished peer or the consent. A finished replica keeps the mark only while its executable is that of a minority.
 - **Tests:** `replay_evidence::changed_executable_needs_consent_after_every_record_of_the_previous_one_is_erased`, and `replay_evidence::previous_executable_needs_no_consent_after_every_disk_is_erased` for the correct cluster.
 - **Cost:** Up to two more writes of the superblock per replica in an upgrade. If half of the voters are erased after a crash in an upgrade, the rest may need the consent.
-  An executable that first starts after all those disks are erased is still accepted, and a `#[should_panic]` test shows that. Closing it needs the whole recorded id in heartbeats, which a changed voter does not send.
+- **Second fix:** The mark names only the running executable, so one that first started after the erasures was still accepted. During the check, a heartbeat now has the low 32 bits of the recorded executable.
+  An erased replica stores those of the voters in its own record, or a value that matches nothing if they differ, and reports them in turn. Beside erased voters, an executable without an unchanged majority, a finished peer or the consent must match all of them.
+  Both fields were constant before, and release 0.2.0 ignores them.
+- **Its tests:** `replay_evidence::executable_that_first_starts_after_every_disk_is_erased_needs_consent` and `replay_evidence::unchanged_voter_needs_consent_for_the_requests_of_another_executable_beside_erased_disks`.
+- **Its cost and limits:** An erased replica writes its superblock once or twice more after a restart of its peers. If the voters recorded different executables and all their disks are erased, every executable needs the consent.
+  Release 0.2.0 reports no record, so only the mark covers disks that are erased beside peers that still run it.
 - **Failed attempt:** A mark that named no executable. In seeds 1148 and 3413, a refused start marked the voters, which then never accepted their original executable.

@@ -45,7 +45,8 @@ impl StoredReplyMark {
 pub struct ExecutableRecord {
     /// The checksum of the executable, or zero if none is recorded.
     pub id: u64,
-    /// It has executed the ops after this one.
+    /// It has executed the ops after this one. In an [erased](Self::ERASED) record, it is one more than the low 32 bits
+    /// of the executable that the other voters record.
     pub start_op: OpNumber,
     /// The last op that a new cluster replays from its predecessor and that only this executable may replay without
     /// the operator's consent. Zero once that replay has finished.
@@ -59,6 +60,21 @@ impl ExecutableRecord {
     /// The record of a directory that has lost its data, until a replay has finished on it. The default record is
     /// that of a new cluster, or of a release before 0.2.0.
     pub const ERASED: Self = Self { id: 0, start_op: OpNumber(1), restored_op: OpNumber(0) };
+
+    /// Returns the record of an erased directory whose peers record the executable with `low_bits`.
+    pub(crate) fn create_erased(low_bits: u32) -> Self {
+        Self { start_op: Self::ERASED.start_op + u64::from(low_bits), ..Self::ERASED }
+    }
+
+    pub(crate) fn is_erased(self) -> bool {
+        self.id == 0 && self.start_op >= Self::ERASED.start_op
+    }
+
+    /// Returns the low bits of `id`, or for an erased directory those that its peers record. Zero is unknown.
+    pub(crate) fn get_low_bits(self) -> u32 {
+        let id = if self.is_erased() { self.start_op.0 - Self::ERASED.start_op.0 } else { self.id };
+        id as u32
+    }
 }
 
 /// The protocol state that is stored outside the log.
@@ -118,7 +134,8 @@ impl StoredState {
     /// Returns the record of the executable that a boot from this state continues.
     pub(crate) fn get_executable(&self) -> ExecutableRecord {
         let DurableState { executable, is_empty, .. } = self.durable_state;
-        if is_empty && executable.id == 0 { ExecutableRecord::ERASED } else { executable }
+        let is_unmarked = is_empty && executable.id == 0 && !executable.is_erased();
+        if is_unmarked { ExecutableRecord::ERASED } else { executable }
     }
 
     /// Returns the last op that the log had while most voters ran the recorded executable, or zero. A boot stores it

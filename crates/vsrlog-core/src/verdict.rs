@@ -77,7 +77,7 @@ pub struct VerdictRecord {
     pub kept_op: OpNumber,
     /// Without a verdict, one more than [`Self::find_confirmed_op`], or zero.
     first_op: OpNumber,
-    /// Without a verdict, [`Self::get_majority_op`].
+    /// Without a verdict, [`Self::get_majority_op`], or in a heartbeat [`Self::get_recorded_executable`].
     last_op: OpNumber,
     restored_op: OpNumber,
     /// [`Dispute::participants`], the `reply_checksum` of [`Verdict::Outvoted`], or see [`Self::with_executable`].
@@ -177,6 +177,18 @@ impl VerdictRecord {
     pub(crate) fn with_executable(self, executable_id: u64) -> Self {
         let participants_or_checksum = executable_id as u32;
         if self.kind == Self::NO_VERDICT { Self { participants_or_checksum, ..self } } else { self }
+    }
+
+    /// Sets the result of [`get_recorded_executable`](Self::get_recorded_executable), unless there is a verdict.
+    pub(crate) fn with_recorded_executable(self, low_bits: u32) -> Self {
+        let last_op = OpNumber(low_bits.into());
+        if self.kind == Self::NO_VERDICT { Self { last_op, ..self } } else { self }
+    }
+
+    /// Returns the low bits of the executable that the sender's directory records, or zero. Only a heartbeat has them,
+    /// and only during the check of a replay.
+    pub(crate) fn get_recorded_executable(&self) -> u32 {
+        if self.kind == Self::NO_VERDICT { self.last_op.0 as u32 } else { 0 }
     }
 
     /// Returns whether the sender of this record runs the executable with `executable_id`.

@@ -1,6 +1,6 @@
 //! Binaries with changed logic, and the check that their replay reaches neither a client nor the disk.
 
-use vsrlog_core::message::{ExecutableState, ReplayStage};
+use vsrlog_core::message::{ExecutableState, ReplayReport, ReplayStage};
 use vsrlog_core::storage::{StoredState, WriteOperation};
 use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_core::{Action, ProtocolConfig, TraceEvent};
@@ -59,6 +59,16 @@ impl Cluster {
     /// Returns whether `replica` runs a changed executable without consent, and has not finished the check of its replay.
     pub(crate) fn is_executable_unaccepted(&self, replica: ReplicaId) -> bool {
         self.hosts[replica.to_index()].needs_consent && !self.is_executable_recorded(replica)
+    }
+
+    /// Changed logic is reported as unchanged after its check, and on a directory that has never recorded an executable.
+    /// The peers have then heard of another executable.
+    pub(super) fn record_replay_report(&mut self, replica: ReplicaId, report: ReplayReport) {
+        let is_other = self.has_changed_logic(replica)
+            && matches!(report.executable, ExecutableState::Unchanged | ExecutableState::Majority);
+        let host = &mut self.hosts[replica.to_index()];
+        host.has_run_other_executable |= is_other;
+        host.replay_report = report;
     }
 
     /// Returns whether `replica` is checking its replay without the consent, and has not stored that most voters ran its

@@ -472,6 +472,12 @@ mod tests {
         check_schedules(overload, 3_494, THREE_ZONES, 8);
     }
 
+    #[test]
+    fn queue_of_an_entry_point_is_within_its_bound() {
+        let overload = Overload { capacity: 466_682, request_bytes: 6_106, ..ENTRY_POINTS };
+        check_schedules(overload, 3_894, THREE_ZONES, 20);
+    }
+
     /// A grant counts against the entry point's limit for two target latencies, while its request is in transit.
     #[test]
     #[should_panic(expected = "overload: the goodput is")]

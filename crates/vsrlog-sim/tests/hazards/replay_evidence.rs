@@ -105,17 +105,23 @@ fn changed_executable_needs_consent_after_every_record_of_the_previous_one_is_er
     }
 }
 
-/// Replaces every disk under a changed executable before any replica is ready, and then starts the executable `id`.
-fn start_after_erasing_all_disks(id: u64) -> (Cluster, ClientId) {
-    let (mut cluster, client) = start_with_large_state(3);
+/// Kills all replicas, replaces the disks of `erased` under the executable `id` before any replica is ready, and kills
+/// all replicas again.
+fn replace_disks_before_replay(cluster: &mut Cluster, erased: &[ReplicaId], id: u64) {
     [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
     [A, B, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Apply));
-    restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
+    restart_with_executable(cluster, &[A, B, C], id);
     cluster.run_for(SECOND);
-    [A, B, C].into_iter().for_each(|id| replace_disk(&mut cluster, id, UPGRADED_EXECUTABLE_ID));
+    erased.iter().for_each(|&replica| replace_disk(cluster, replica, id));
     [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
     [A, B, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Apply));
     cluster.run_for(SECOND);
+}
+
+/// Replaces every disk under a changed executable before any replica is ready, and then starts the executable `id`.
+fn start_after_erasing_all_disks(id: u64) -> (Cluster, ClientId) {
+    let (mut cluster, client) = start_with_large_state(3);
+    replace_disks_before_replay(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
     restart_with_executable(&mut cluster, &[A, B, C], id);
     (cluster, client)
 }
@@ -127,11 +133,33 @@ fn previous_executable_needs_no_consent_after_every_disk_is_erased() {
 }
 
 #[test]
-#[should_panic(expected = "the changed executable answers")]
 fn executable_that_first_starts_after_every_disk_is_erased_needs_consent() {
-    let (mut cluster, _) = start_after_erasing_all_disks(UPGRADED_EXECUTABLE_ID + 1);
-    let has_answered = cluster.run_until(30 * SECOND, |cluster| is_ready(cluster, A));
-    assert!(!has_answered, "the changed executable answers");
+    for is_accepted in [true, false] {
+        let (mut cluster, client) = start_after_erasing_all_disks(UPGRADED_EXECUTABLE_ID + 1);
+        assert_none_is_ready(&mut cluster, &[A, B, C]);
+
+        if is_accepted {
+            cluster.set_accepted_executable_op(C, OpNumber(u64::MAX));
+            restart_replicas(&mut cluster, &[C], None);
+        } else {
+            restart_with_executable(&mut cluster, &[A, B, C], 1);
+        }
+        assert_replicas_respond(&mut cluster, client, &[A, B, C]);
+    }
+}
+
+#[test]
+fn unchanged_voter_needs_consent_for_the_requests_of_another_executable_beside_erased_disks() {
+    let (mut cluster, client) = start_with_large_state(3);
+    upgrade_in_turn(&mut cluster, client, &[A, B, C], UPGRADED_EXECUTABLE_ID);
+    cluster.kill_replica(C);
+    upgrade_in_turn(&mut cluster, client, &[A, B], 1);
+    cluster.commit_request(client);
+    cluster.run_for(SECOND / 10);
+    replace_disks_before_replay(&mut cluster, &[A, B], 1);
+
+    restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
+    assert_none_is_ready(&mut cluster, &[A, B, C]);
 }
 
 #[test]
@@ -276,6 +304,71 @@ fn lagging_replica_does_not_fetch_the_later_checkpoint_of_a_minority() {
     assert_eq!(cluster.get_status(B).checkpoint, confirmed);
 }
 
+/// Kills all replicas when only C has saved its last checkpoint, and no log of a peer continues that of B. Returns the
+/// op of that checkpoint.
+fn prepare_transfer_beside_minority_checkpoint(
+    nondeterminism: Option<Nondeterminism>,
+) -> (Cluster, ClientId, OpNumber) {
+    let (mut cluster, client) = start_with_options(create_options(3).with_checkpoints());
+    cluster.kill_replica(B);
+    let b_head_op = cluster.get_commit();
+    while [A, C].iter().any(|&id| cluster.get_status(id).trimmed_op <= b_head_op) {
+        cluster.commit_checkpoint(client, &[A, C]);
+    }
+    cluster.run_for(SECOND / 10);
+    cluster.stall_stage(A, Stage::Checkpoint);
+    cluster.set_nondeterminism(C, nondeterminism);
+    let op = cluster.commit_checkpoint(client, &[C]);
+    cluster.run_for(SECOND / 10);
+    cluster.set_nondeterminism(C, None);
+    [A, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+    cluster.resume_stage(A, Stage::Checkpoint);
+    cluster.run_for(SECOND);
+    (cluster, client, op)
+}
+
+#[test]
+fn replica_that_is_too_far_behind_for_a_replay_does_not_copy_a_wrong_minority() {
+    for is_erased in [false, true] {
+        let (mut cluster, client, _) =
+            prepare_transfer_beside_minority_checkpoint(Some(Nondeterminism::State));
+        let saved = cluster.get_disk(A).scan_log().unwrap().get_stored_state().checkpoint;
+        if is_erased {
+            cluster.erase_disk(B);
+        }
+        restart_replicas(&mut cluster, &[A, B, C], None);
+        cluster.wait_until(|cluster| cluster.get_status(B).checkpoint.head.op > OpNumber(0));
+        assert_eq!(cluster.get_status(B).checkpoint, saved, "{cluster}");
+        assert_none_is_ready(&mut cluster, &[C]);
+        assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 1);
+
+        cluster.kill_replica(C);
+        cluster.run_for(SECOND);
+        restart_replicas(&mut cluster, &[A, B], None);
+        assert_replicas_respond(&mut cluster, client, &[A, B]);
+    }
+}
+
+#[test]
+fn replica_that_is_too_far_behind_for_a_replay_confirms_a_correct_minority() {
+    for replicas in [&[A, B, C][..], &[B, C]] {
+        let (mut cluster, client, _) = prepare_transfer_beside_minority_checkpoint(None);
+        restart_replicas(&mut cluster, replicas, None);
+        assert_replicas_respond(&mut cluster, client, replicas);
+    }
+}
+
+/// B and C cannot distinguish this from the second case of the previous test.
+#[test]
+#[should_panic(expected = "B has copied the wrong checkpoint")]
+fn replica_that_is_too_far_behind_does_not_copy_a_wrong_minority_while_the_third_is_down() {
+    let (mut cluster, _, op) =
+        prepare_transfer_beside_minority_checkpoint(Some(Nondeterminism::State));
+    restart_replicas(&mut cluster, &[B, C], None);
+    let has_copy = |cluster: &Cluster| cluster.get_status(B).checkpoint.head.op >= op;
+    assert!(!cluster.run_until(30 * SECOND, has_copy), "B has copied the wrong checkpoint");
+}
+
 #[test]
 fn voter_that_ran_the_executable_of_most_voters_starts_beside_a_changed_one() {
     for restart_count in [1, 2] {
@@ -386,4 +479,29 @@ fn standby_with_other_results_does_not_stop_a_sole_voter() {
     cluster.set_nondeterminism(B, Some(Nondeterminism::State));
     take_checkpoints(&mut cluster, client, 1);
     assert!(is_ready(&cluster, A), "the voter refuses clients");
+}
+
+/// Seed 9017137. The erased voters may have confirmed the checkpoint of C, so nothing shows which state is correct.
+#[test]
+#[should_panic(expected = "every replica runs, and none answers or stops")]
+fn erased_voters_do_not_wait_beside_the_only_checkpoint_if_they_compute_another_one() {
+    let (mut cluster, client) = start_with_options(create_options(3));
+    [A, B].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+    cluster.set_nondeterminism(C, Some(Nondeterminism::Snapshots));
+    let op = cluster.commit_request(client).op;
+    cluster.wait_until(|cluster| cluster.get_status(C).checkpoint.head.op > op);
+    cluster.set_nondeterminism(C, None);
+    restart_replicas(&mut cluster, &[A, B, C], None);
+    [A, B].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+    cluster.run_for(SECOND);
+    [A, B].into_iter().for_each(|replica| replace_disk(&mut cluster, replica, 1));
+    [A, B].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
+
+    let has_result = |cluster: &Cluster| {
+        [A, B, C].into_iter().any(|id| !cluster.is_running(id) || is_ready(cluster, id))
+    };
+    assert!(
+        cluster.run_until(120 * SECOND, has_result),
+        "every replica runs, and none answers or stops\n{cluster}"
+    );
 }

@@ -154,7 +154,8 @@ impl StateManager {
             lacks_history: self.lacks_history(context),
             reply_marks: self.determinism.get_own_marks(),
             origin: self.determinism.get_origin(),
-            verdict: self.determinism.describe_verdict(context.config),
+            verdict: (self.determinism.describe_verdict(context.config))
+                .with_recorded_executable(self.replay_check.describe_recorded_executable()),
             has_space: self.disk_space.has_space(),
             max_checkpoint_interval_bytes: self.disk_space.get_reported_interval_bytes(),
             max_in_flight_bytes: self.disk_space.get_own_in_flight_bytes(),

@@ -4,11 +4,13 @@
 use std::time::Duration;
 
 use crate::config::ProtocolConfig;
-use crate::message::{ExecutableState, RecoveryState, ReplayReport, ReplayStage, ReplyMark};
+use crate::message::{
+    ExecutableState, Heartbeat, RecoveryState, ReplayReport, ReplayStage, ReplyMark,
+};
 use crate::replica::action::{Action, Actions, TraceEvent};
 use crate::replica::context::{LogContext, StepContext};
 use crate::replica::state::StateManager;
-use crate::replica::state::replay_check::{ReplayDecision, ReplayInputs};
+use crate::replica::state::replay_check::{ReplayDecision, ReplayInputs, get_confirmed_op};
 use crate::storage::{ExecutableRecord, StoredReplyMark, StoredState};
 use crate::types::{Instant, OpNumber, ReplicaId};
 
@@ -176,6 +178,17 @@ impl StateManager {
             has_executable_changed: context.config.executable_id != self.reply_marks.executable.id,
         };
         self.replay_check.decide_step(context, &inputs)
+    }
+
+    /// Returns whether the sender of `heartbeat` has restarted with a checkpoint that may be that of a wrong minority.
+    pub(super) fn is_checkpoint_unproven(
+        &self,
+        context: &StepContext,
+        heartbeat: &Heartbeat,
+    ) -> bool {
+        let quorum_saved_op = self.find_quorum_checkpoint_op(context, OpNumber(0));
+        heartbeat.replay.stage != ReplayStage::Finished
+            && heartbeat.checkpoint.head.op > get_confirmed_op(heartbeat).max(quorum_saved_op)
     }
 
     /// Returns the highest op that the checkpoints of a replication quorum cover.

@@ -30,7 +30,7 @@ use crate::message::{
 use crate::replica::action::FatalError;
 use crate::replica::context::StepContext;
 use crate::replica::state::replay_consent::{ReplayConsent, ReplayProgress};
-use crate::storage::{StoredReplyMark, StoredState};
+use crate::storage::{ExecutableRecord, StoredReplyMark, StoredState};
 use crate::types::{Instant, OpNumber, ReplicaId};
 
 /// The number of its latest checkpoints about which a process answers its peers.
@@ -117,6 +117,14 @@ impl ReplayInputs<'_> {
             })
     }
 
+    /// Returns whether a running peer lacks entries between its checkpoint and `op`.
+    fn is_peer_unable_to_replay(&self, op: OpNumber) -> bool {
+        self.recent_heartbeats.iter().any(|heartbeat| {
+            let saved_op = heartbeat.checkpoint.head.op;
+            saved_op < op && (heartbeat.commit < op || heartbeat.trimmed_op > saved_op)
+        })
+    }
+
     /// Returns whether the peers that have yet to save a checkpoint at `op` all have full disks. Only a replica that
     /// answers can receive the deletion that frees them, so verified logic or the consent then ends the wait.
     fn is_confirmation_out_of_space(&self, op: OpNumber) -> bool {
@@ -128,7 +136,7 @@ impl ReplayInputs<'_> {
 
 /// Returns the op of the last confirmed checkpoint of the sender of `heartbeat`. Release 0.2.0 reports none, so its
 /// checkpoint counts once it answers clients.
-fn get_confirmed_op(heartbeat: &Heartbeat) -> OpNumber {
+pub(super) fn get_confirmed_op(heartbeat: &Heartbeat) -> OpNumber {
     let is_serving = heartbeat.replay.stage == ReplayStage::Finished
         && heartbeat.verdict.find_verdict().is_none();
     let presumed_op = is_serving.then_some(heartbeat.checkpoint.head.op);
@@ -240,6 +248,14 @@ impl ReplayCheck {
 
     pub(super) fn find_contested_executable(&self) -> Option<u32> {
         self.consent.find_contested_executable()
+    }
+
+    pub(super) fn find_erased_record(&self) -> Option<ExecutableRecord> {
+        self.consent.find_erased_record().filter(|_| !self.is_finished())
+    }
+
+    pub(super) fn describe_recorded_executable(&self) -> u32 {
+        if self.is_finished() { 0 } else { self.consent.describe_recorded_executable() }
     }
 
     /// Records the executable in `heartbeat`, which may be this replica's own. Once the check has finished, returns
@@ -531,6 +547,10 @@ impl ReplayCheck {
         let differs_from_minority =
             records.clone().any(|record| record.hash != 0) && inputs.max_quorum_saved_op < op;
         if (peer_hash.is_some() || differs_from_minority) && !do_peers_differ {
+            // Without this replica's checkpoint and log, such a peer would copy the checkpoint of the minority.
+            if peer_hash.is_none() && inputs.is_peer_unable_to_replay(op) {
+                return ReplayDecision::Wait;
+            }
             let (first_op, last_op) = (inputs.saved_op + 1, op);
             return ReplayDecision::Stop(
                 ReplayMismatch { first_op, last_op, has_other_replies: false }.into(),

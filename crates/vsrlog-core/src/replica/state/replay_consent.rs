@@ -6,7 +6,8 @@
 //! A replica's record does not show which executable ran while that replica was down. So an unchanged one needs more:
 //! most voters report an unchanged record too, or it has stored that most voters ran its executable when its log
 //! received the requests. A silent voter may be changed, and an erased one has no vote. A replica stores that it has
-//! heard of another executable, because the disks that record that one can be erased later.
+//! heard of another executable, because the disks that record that one can be erased later. For the same reason, an
+//! erased replica stores which executable the voters record.
 //!
 //! An orderly shutdown can leave requests after its checkpoint, but only in too few logs to have been committed. They
 //! have no earlier results. The replicas recognize them by reporting what their logs held at the boot.
@@ -18,6 +19,9 @@ use crate::replica::context::StepContext;
 use crate::replica::state::replay_check::{ReplayDecision, ReplayInputs};
 use crate::storage::{ExecutableRecord, StoredState};
 use crate::types::{OpNumber, ReplicaId, ReplicaSet};
+
+/// Replaces the low bits of an executable if the voters record different ones.
+const CONFLICTING_EXECUTABLES: u32 = ExecutableRecord::UNKNOWN_ID as u32;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct ReplayConsent {
@@ -34,6 +38,8 @@ pub(super) struct ReplayConsent {
     other_members: ReplicaSet,
     /// See [`find_contested_executable`](crate::verdict::VerdictRecord::find_contested_executable).
     contested_executable: Option<u32>,
+    /// See [`ExecutableRecord::get_low_bits`].
+    recorded_executable: u32,
     /// The last op that this replica can have acknowledged before this boot.
     boot_head_op: OpNumber,
     /// The last replayed request up to `boot_head_op`.
@@ -65,7 +71,7 @@ impl ReplayProgress {
 impl ReplayConsent {
     pub(super) fn new(stored: &StoredState, config: &ProtocolConfig) -> Self {
         let executable = match stored.get_executable() {
-            ExecutableRecord::ERASED => ExecutableState::Erased,
+            record if record.is_erased() => ExecutableState::Erased,
             // Releases before 0.2.0 record no executable, and take no checkpoint at a shutdown.
             ExecutableRecord { id, .. } if [0, config.executable_id].contains(&id) => {
                 ExecutableState::Unchanged
@@ -81,6 +87,10 @@ impl ReplayConsent {
                     > stored.checkpoint.head.op.0,
             majority_op: stored.get_majority_op(),
             contested_executable: stored.durable_state.verdict.find_contested_executable(),
+            recorded_executable: match config.may_need_consent() {
+                true => stored.get_executable().get_low_bits(),
+                false => 0,
+            },
             boot_head_op: if has_lost_data { OpNumber(u64::MAX) } else { stored.head.op },
             ..Self::default()
         }
@@ -100,6 +110,16 @@ impl ReplayConsent {
 
     pub(super) fn find_contested_executable(&self) -> Option<u32> {
         self.contested_executable
+    }
+
+    /// Returns the record to store while an erased directory has not finished its check.
+    pub(super) fn find_erased_record(&self) -> Option<ExecutableRecord> {
+        self.is_erased().then(|| ExecutableRecord::create_erased(self.recorded_executable))
+    }
+
+    /// Returns the recorded executable for a heartbeat. The consent overrides it.
+    pub(super) fn describe_recorded_executable(&self) -> u32 {
+        if self.is_accepted { 0 } else { self.recorded_executable }
     }
 
     /// With the consent, the peers count a changed executable as unchanged, because it may need their checkpoints to
@@ -152,6 +172,14 @@ impl ReplayConsent {
             if records_other || is_inherited {
                 self.contested_executable = Some(low_bits);
             }
+            if self.is_erased() {
+                self.recorded_executable =
+                    match (self.recorded_executable, heartbeat.verdict.get_recorded_executable()) {
+                        (0, bits) | (bits, 0) => bits,
+                        (own_bits, peer_bits) if own_bits == peer_bits => own_bits,
+                        _ => CONFLICTING_EXECUTABLES,
+                    };
+            }
         }
     }
 
@@ -195,8 +223,9 @@ impl ReplayConsent {
         let is_contested = self.contested_executable == Some(context.config.executable_id as u32);
         // If no voter is changed or silent, no record of another executable is left.
         let is_only_executable = unchanged_count + erased_count == voter_count && !is_contested;
-        let has_unchanged_majority = 2 * unchanged_count > voter_count || is_only_executable;
+        let has_unchanged_majority = 2 * unchanged_count > voter_count;
         let may_peer_accept = has_unchanged_majority
+            || is_only_executable
             || (inputs.recent_heartbeats.iter())
                 .any(|heartbeat| heartbeat.replay.executable == ExecutableState::Majority);
         // A peer that may accept its own replay waits for the comparison at that later checkpoint.
@@ -210,13 +239,14 @@ impl ReplayConsent {
         // That peer had the evidence, and the results are compared with its own from now on.
         let has_finished_peer = finished_peers.clone().next().is_some();
         let are_requests_known = progress.is_complete() || inputs.written.is_some();
+        let is_sole_record = is_only_executable && !self.is_other_executable_recorded(context);
         let is_trusted = match executable {
             ExecutableState::Majority if are_requests_known => true,
             ExecutableState::Majority | ExecutableState::Unchanged => {
-                has_unchanged_majority || has_finished_peer || is_compared_later
+                has_unchanged_majority || is_sole_record || has_finished_peer || is_compared_later
             }
             ExecutableState::Erased => {
-                is_only_executable && unchanged_count == 0 || has_finished_peer || is_compared_later
+                is_sole_record && unchanged_count == 0 || has_finished_peer || is_compared_later
             }
             ExecutableState::Changed => false,
         };
@@ -253,6 +283,16 @@ impl ReplayConsent {
             }
             _ => ReplayDecision::Wait,
         }
+    }
+
+    /// Returns whether this directory or that of a voter records another executable than the running one.
+    fn is_other_executable_recorded(&self, context: &StepContext) -> bool {
+        let voters = context.consensus.get_membership().get_voters();
+        let peers = (context.peers.iter_last_heartbeats())
+            .filter(|&(id, _)| voters.contains(id))
+            .map(|(_, heartbeat)| heartbeat.verdict.get_recorded_executable());
+        (peers.chain([self.recorded_executable]))
+            .any(|low_bits| ![0, context.config.executable_id as u32].contains(&low_bits))
     }
 
     /// Returns whether the logs of a replication quorum satisfy `predicate`. A report counts only if it concerns the

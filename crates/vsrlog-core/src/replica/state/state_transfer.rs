@@ -312,6 +312,16 @@ impl StateManager {
         if self.state_transfer.abandoned.is_none() && usable.iter().any(is_confirmed) {
             usable.retain(is_confirmed);
         }
+        // A copy would confirm an unproven checkpoint. The replay from an earlier one compares it instead.
+        let is_proven = |checkpoint: &CheckpointDescriptor| {
+            heartbeats.clone().any(|heartbeat| {
+                heartbeat.checkpoint == *checkpoint
+                    && !self.is_checkpoint_unproven(context, heartbeat)
+            })
+        };
+        if self.state_transfer.abandoned.is_none() && usable.iter().any(is_proven) {
+            usable.retain(is_proven);
+        }
         // Of several checkpoints at one op, that of a single replica is the likeliest to be wrong.
         let get_rank = |checkpoint: &CheckpointDescriptor| {
             let source_replicas = (heartbeats.clone()).filter(|heartbeat| {

@@ -77,14 +77,16 @@ impl StateManager {
         );
     }
 
-    /// Returns whether the verdict has changed, so that the superblock must be saved.
+    /// Returns whether the verdict or the record of an erased directory has changed, so that the superblock must be saved.
     pub(in crate::replica) fn poll_verdict_change(&mut self) -> bool {
         let has_changed = self.determinism.poll_unsaved_change();
         // The next boot must compute the replies of the majority, and not those of this one.
         if has_changed && self.determinism.is_outvoted() {
             self.reply_marks.stored = Default::default();
         }
-        has_changed
+        let stored = self.reply_marks.executable;
+        self.reply_marks.executable = self.replay_check.find_erased_record().unwrap_or(stored);
+        has_changed || self.reply_marks.executable != stored
     }
 
     /// An outvoted replica stops once its verdict is synced, and its heartbeats have announced it for a suspicion
