@@ -586,3 +586,5 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break5-1 | wrong | `split_amount_before_fee_column_is_paid` | [Fixed](bugs/break5-1-split-amount-before-fee-column.md) |
 | break5-2 | other | `cost_centre_and_tax_are_refused` | [Fixed](bugs/break5-2-cost-centre-and-tax-are-refused.md) |
 | break5-3 | hang | `offline_backup_without_chown_blocks_upgrade` | [Open](bugs/break5-3-backup-without-chown-blocks-upgrade.md) |
+| clients5-1 | wrong | `resumed_export_skips_rest_of_op` | [Fixed](bugs/clients5-1-resumed-export-skips-rest-of-op.md) |
+| clients5-2 | wrong | `go_writer_continues_after_ended_context` | [Fixed](bugs/clients5-2-go-writer-continues-after-ended-context.md) |
