@@ -8,4 +8,4 @@
 - **Test:** The reproduction `break3-keys-1`.
 - **Cost:** If one of those files is unreadable, a directory that is two or more epochs behind does not count.
 - **Limit:** No directory has the revocation if release 0.2.0 ran the removed replica, or if that replica never reached a quorum.
-  Its directory then equals that of a member which was down meanwhile (`break3-keys-1b`). Counting no directory that is two epochs behind would refuse those.
+  [break3-keys-1b](break3-keys-1b-replica-removed-by-earlier-release-counts.md) replaced this fix with one that needs no revocation.

@@ -109,13 +109,6 @@ impl ReplicaKeys {
         }
     }
 
-    /// Returns whether the id `replica` is known to have been no member in an epoch after `start` and before `end`.
-    pub fn has_removal_between(&self, replica: ReplicaId, start: Epoch, end: Epoch) -> bool {
-        self.lock_table().records.iter().any(|(&(id, _), record)| {
-            id == replica && start < record.removal_epoch && record.removal_epoch < end
-        })
-    }
-
     /// Returns the records that have changed after `generation`, which is all of them for 0.
     pub fn encode_records(&self, generation: u64) -> Vec<u8> {
         let mut bytes = Vec::new();

@@ -61,12 +61,12 @@ pub(super) struct MergedLog {
 impl MergedLog {
     /// Returns the chain with the highest viewstamp among those that have a checkpoint.
     /// `checkpoints` has that of each source, unless it is unusable. Each of `initial_checkpoints` counts if an entry
-    /// continues it. `visit_entry` gets every intact entry.
+    /// continues it. `visit_entry` gets every intact entry, and whether its source records it as committed.
     pub(super) fn find_latest(
         sources: &mut [SourceLog],
         checkpoints: &[Option<CheckpointDescriptor>],
         initial_checkpoints: &[CheckpointDescriptor],
-        mut visit_entry: impl FnMut(&Entry),
+        mut visit_entry: impl FnMut(&Entry, bool),
     ) -> Result<Option<Self>, BackupError> {
         let mut next_entries = Vec::new();
         for source in sources.iter_mut() {
@@ -87,12 +87,13 @@ impl MergedLog {
                 else {
                     continue;
                 };
-                visit_entry(&entry);
                 let header = entry.get_header();
+                let is_committed = header.op <= source.entries.get_stored_state().commit;
+                visit_entry(&entry, is_committed);
                 let chain = find_or_insert_chain(&mut chains, header.to_head(), index, || {
                     Self::extend_parent(&parents, initial_checkpoints, header, index)
                 });
-                if header.op <= source.entries.get_stored_state().commit {
+                if is_committed {
                     chain.commit = header.op;
                 }
                 next_entries[index] = source.read_intact_entry()?;

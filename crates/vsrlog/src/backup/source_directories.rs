@@ -13,14 +13,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError, ChunkStore};
-use vsrlog_core::entry::LogHead;
+use vsrlog_core::entry::{Entry, LogHead};
 use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::state_machine::StateMachine;
-use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_core::types::{Epoch, OpNumber, ReplicaId};
 use vsrlog_core::verdict::Verdict;
 use vsrlog_storage::{DirectoryMetadata, StorageError};
-use vsrlog_transport::ReplicaKeys;
 
 use super::confirmation::select_confirmed_checkpoints;
 use super::earlier_log::{EarlierLog, find_first_omitted_op};
@@ -38,7 +37,6 @@ use super::sources::{read_directories, require_archive_marker};
 use super::{BackupError, check_cluster, create_storage_error};
 use crate::log_reader::{refuse_restore, verify_checkpoint};
 use crate::objects::SegmentObjects;
-use crate::replica::key_file::read_key_records;
 use crate::storage::LogReader;
 use crate::{Config, ReplicaLocation, read_log};
 
@@ -155,11 +153,14 @@ impl Survivors {
             checkpoints.push((is_usable && !is_superseded).then_some(checkpoint));
         }
         let mut sources = list_sources(&source_directories, &mut readers);
-        let mut proposed_memberships = Vec::new();
+        let (mut proposed_memberships, mut committed_memberships) = (Vec::new(), Vec::new());
+        let visit_entry = |entry: &Entry, is_committed: bool| {
+            let membership = entry.find_membership();
+            committed_memberships.extend(membership.clone().filter(|_| is_committed));
+            proposed_memberships.extend(membership);
+        };
         let log =
-            MergedLog::find_latest(&mut sources, &checkpoints, initial_checkpoints, |entry| {
-                proposed_memberships.extend(entry.find_membership());
-            })?;
+            MergedLog::find_latest(&mut sources, &checkpoints, initial_checkpoints, visit_entry)?;
         let log = log.ok_or(store_error.unwrap_or(BackupError::NoUsableSurvivor))?;
         let checkpoint = log.checkpoints.last().expect("a selected log has a checkpoint");
         let gaps = OpGaps::load_from(chunks, checkpoint)?;
@@ -174,17 +175,29 @@ impl Survivors {
             .iter()
             .max_by_key(|(membership, is_empty)| (membership.get_epoch(), !is_empty));
         let membership = latest.expect("a directory was selected").0.clone();
-        let known_memberships =
-            memberships.iter().map(|(other, _)| other).chain(&proposed_memberships);
-        let keys = read_keys(config, data_directories);
+        // Only the first entry for an epoch takes effect.
+        committed_memberships.dedup_by_key(|other| other.get_epoch());
+        committed_memberships.extend(
+            memberships.iter().filter(|(_, is_empty)| !is_empty).map(|(other, _)| other.clone()),
+        );
         for (source, (own_membership, _)) in source_directories.iter_mut().zip(&memberships) {
-            source.is_complete &= !is_id_reused(
-                source.replica,
-                own_membership,
-                &membership,
-                known_memberships.clone(),
-                keys.as_ref(),
-            );
+            if source.is_complete
+                && may_be_reused(
+                    source.replica,
+                    own_membership,
+                    &membership,
+                    &committed_memberships,
+                )
+            {
+                source.is_complete = false;
+                tracing::warn!(
+                    "{} does not count as complete, because replica id {} may have been removed and reused between its epoch {} and epoch {}",
+                    source.data_directory.display(),
+                    source.replica,
+                    own_membership.get_epoch(),
+                    membership.get_epoch()
+                );
+            }
         }
         proposed_memberships.retain(|other| other.get_epoch() > membership.get_epoch());
         Ok(Self {
@@ -495,40 +508,38 @@ impl Survivors {
     }
 }
 
-/// Merges the key records of `data_directories`. Returns `None` if a file is unreadable.
-fn read_keys(config: &Config, data_directories: &[PathBuf]) -> Option<ReplicaKeys> {
-    let keys = ReplicaKeys::default();
-    for path in data_directories {
-        let records = read_key_records(path, config.cluster_id).inspect_err(|error| {
-            tracing::warn!(
-                "cannot read the key records of {}, so a directory that has missed changes of the membership does not count: {error}",
-                path.display()
-            );
-        });
-        keys.merge_records(&records.ok()?);
-    }
-    Some(keys)
-}
-
-/// Returns whether the member `id` of `latest` is known to be another replica than that of the earlier membership `own`.
-/// `keys` outlast the log's record of a removal. If they are unreadable, any epoch between the two may be a removal.
-fn is_id_reused<'a>(
+/// Returns whether the member `id` of `latest` may be another replica than the one that has stored `own`. That is the
+/// case unless `committed_memberships` show that `id` was a member in every epoch since.
+fn may_be_reused(
     id: ReplicaId,
     own: &Membership,
     latest: &Membership,
-    mut known_memberships: impl Iterator<Item = &'a Membership>,
-    keys: Option<&ReplicaKeys>,
+    committed_memberships: &[Membership],
 ) -> bool {
-    let (Some(own_member), Some(member)) = (own.find_member(id), latest.find_member(id)) else {
-        return false;
-    };
-    let (start, end) = (own.get_epoch(), latest.get_epoch());
+    let Some(member) = latest.find_member(id) else { return false };
+    // The log of a restored cluster has earlier memberships of another cluster.
+    let later = committed_memberships.iter().filter(|other| other.get_epoch() > own.get_epoch());
+    let is_proven =
+        |epoch| later.clone().chain([own]).any(|other| proves_membership(other, id, Epoch(epoch)));
     // No change of the membership edits the zone or the address of a member.
-    (own_member.zone, &own_member.address) != (member.zone, &member.address)
-        || known_memberships.any(|other| {
-            start < other.get_epoch() && other.get_epoch() < end && !other.contains(id)
-        })
-        || keys.map_or(end.0 - start.0 > 1, |keys| keys.has_removal_between(id, start, end))
+    own.find_member(id).is_none_or(|own| (own.zone, &own.address) != (member.zone, &member.address))
+        || !(own.get_epoch().0 + 1..latest.get_epoch().0).all(is_proven)
+}
+
+/// Returns whether the committed `membership` implies that `id` was a member in `epoch`. A new member starts as a
+/// standby, and a voter becomes one before its removal, so a voter is also a member in both adjacent epochs.
+fn proves_membership(membership: &Membership, id: ReplicaId, epoch: Epoch) -> bool {
+    match i64::from(epoch.0) - i64::from(membership.get_epoch().0) {
+        -2 => membership.get_previous_voters().contains(id),
+        -1 => {
+            membership.get_previous_voters().contains(id)
+                || membership.is_voter(id)
+                || membership.is_demoted(id)
+        }
+        0 => membership.contains(id),
+        1 => membership.is_voter(id),
+        _ => false,
+    }
 }
 
 fn list_sources<'a>(
@@ -541,4 +552,53 @@ fn list_sources<'a>(
         entries: &mut reader.entries,
     })
     .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use vsrlog_core::quorum::MemberRole::{self, Demoted, Standby, Voter};
+    use vsrlog_core::quorum::{Member, MembershipRecord};
+
+    use super::*;
+
+    const ID: ReplicaId = ReplicaId(1);
+
+    /// `roles` has that of [`ID`] in each epoch. Only the first and the last membership are known if `is_trimmed`.
+    fn check_reuse(roles: &[Option<MemberRole>], is_trimmed: bool) -> bool {
+        let create_member = |id, role| Member { id, zone: 0, role, address: None };
+        let mut memberships = Vec::<Membership>::new();
+        for (epoch, role) in (0..).map(Epoch).zip(roles) {
+            let mut members = vec![create_member(ReplicaId(0), Voter)];
+            members.extend(role.map(|role| create_member(ID, role)));
+            let previous_voters =
+                memberships.last().map(Membership::get_voters).unwrap_or_default();
+            let record = MembershipRecord { epoch, members, previous_voters, ..Default::default() };
+            memberships.push(record.try_into().unwrap());
+        }
+        if is_trimmed {
+            memberships.drain(1..roles.len() - 1);
+        }
+        may_be_reused(ID, &memberships[0], memberships.last().unwrap(), &memberships)
+    }
+
+    #[test]
+    fn directory_from_before_a_removal_does_not_count() {
+        let [voter, standby] = [Voter, Standby].map(Some);
+        for is_trimmed in [false, true] {
+            assert!(check_reuse(&[None, standby, voter], is_trimmed));
+            assert!(check_reuse(&[standby, None, standby, voter], is_trimmed));
+            assert!(check_reuse(&[standby, None, standby, voter, voter], is_trimmed));
+            assert!(check_reuse(&[voter, standby, None, standby, voter], is_trimmed));
+            assert!(check_reuse(&[Some(Demoted), None, standby, voter], is_trimmed));
+        }
+    }
+
+    #[test]
+    fn directory_of_a_member_that_was_down_counts_if_no_removal_was_possible() {
+        let [voter, demoted] = [Voter, Demoted].map(Some);
+        assert!(!check_reuse(&[voter; 5], true));
+        assert!(!check_reuse(&[voter, demoted, demoted, demoted], true));
+        assert!(!check_reuse(&[Some(Standby), voter, voter, voter], true));
+        assert!(!check_reuse(&[voter; 20], false));
+    }
 }

@@ -82,7 +82,7 @@ impl KeyFile {
 }
 
 /// Returns the records of the data directory `directory`, which are empty if it has no file.
-pub(crate) fn read_key_records(directory: &Path, cluster_id: ClusterId) -> io::Result<Vec<u8>> {
+fn read_key_records(directory: &Path, cluster_id: ClusterId) -> io::Result<Vec<u8>> {
     match fs::read(directory.join(FILE_NAME)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         result => decode_file(&result?, cluster_id),
