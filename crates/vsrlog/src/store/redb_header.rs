@@ -8,8 +8,8 @@ use std::fs::File;
 use std::io;
 use std::ops::Bound;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown};
-use std::path::Path;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use redb::backends::FileBackend;
 use redb::{BackendError, StorageBackend};
@@ -36,7 +36,10 @@ enum CopyState {
 #[derive(Debug)]
 pub(super) struct HeaderCopyBackend {
     backend: FileBackend,
-    copy_file: File,
+    path: PathBuf,
+    copy_path: PathBuf,
+    /// Empty while the file at `copy_path` is one that this user may not write.
+    copy_file: OnceLock<File>,
     state: Mutex<CopyState>,
 }
 
@@ -44,25 +47,25 @@ impl HeaderCopyBackend {
     /// Opens the database file at `path`, and opens or creates the copy at `copy_path`.
     pub(super) fn open(path: &Path, copy_path: &Path) -> io::Result<Self> {
         let backend = FileBackend::new(File::options().read(true).write(true).open(path)?);
-        let copy_file = match File::options()
-            .write(true)
-            .create_new(true)
-            .mode(PRIVATE_FILE_MODE)
-            .open(copy_path)
-        {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                File::options().write(true).open(copy_path)?
+        let copy_file = match open_copy(path, copy_path) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied && copy_path.exists() => {
+                OnceLock::new()
             }
-            result => {
-                // An offline command can run as root, and the replica as another user. Without the capability for
-                // this call, the copy stays with its creator.
-                let (copy_file, metadata) = (result?, path.metadata()?);
-                let _ = fchown(&copy_file, Some(metadata.uid()), Some(metadata.gid()));
-                copy_file
-            }
+            result => result?.into(),
         };
-        File::open(copy_path.with_file_name("."))?.sync_all()?;
-        Ok(Self { backend, copy_file, state: CopyState::Unknown.into() })
+        let (path, copy_path) = (path.to_owned(), copy_path.to_owned());
+        Ok(Self { backend, path, copy_path, copy_file, state: CopyState::Unknown.into() })
+    }
+
+    /// Replaces a file of another user. That is deferred until its content would be overwritten, because it may be
+    /// needed to restore the header.
+    fn get_or_replace_copy(&self) -> io::Result<&File> {
+        if let Some(copy_file) = self.copy_file.get() {
+            return Ok(copy_file);
+        }
+        std::fs::remove_file(&self.copy_path)?;
+        let copy_file = open_copy(&self.path, &self.copy_path)?;
+        Ok(self.copy_file.get_or_init(|| copy_file))
     }
 
     fn lock_state(&self) -> MutexGuard<'_, CopyState> {
@@ -73,9 +76,30 @@ impl HeaderCopyBackend {
     fn write_copy(&self) -> Result<(), BackendError> {
         let mut header = [0; HEADER_SIZE];
         self.backend.read(0, &mut header)?;
-        self.copy_file.write_all_at(&encode_copy(&header), 0)?;
-        Ok(self.copy_file.sync_data()?)
+        let copy_file = self.get_or_replace_copy()?;
+        copy_file.write_all_at(&encode_copy(&header), 0)?;
+        Ok(copy_file.sync_data()?)
     }
+}
+
+/// Opens or creates the copy at `copy_path` for the database file at `path`, and syncs its name.
+fn open_copy(path: &Path, copy_path: &Path) -> io::Result<File> {
+    let result =
+        File::options().write(true).create_new(true).mode(PRIVATE_FILE_MODE).open(copy_path);
+    let copy_file = match result {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            File::options().write(true).open(copy_path)?
+        }
+        result => {
+            // An offline command can run as root, and the replica as another user. Without the capability for
+            // this call, the copy stays with its creator until the replica replaces it.
+            let (copy_file, metadata) = (result?, path.metadata()?);
+            let _ = fchown(&copy_file, Some(metadata.uid()), Some(metadata.gid()));
+            copy_file
+        }
+    };
+    File::open(copy_path.with_file_name("."))?.sync_all()?;
+    Ok(copy_file)
 }
 
 /// Pads the copy to whole blocks, so that writing it reads no block that a power loss has left unreadable.
