@@ -19,4 +19,4 @@ the segments of the history are no longer written with `O_DSYNC`.
 | The sync of that segment's directory | The same |
 | Nothing, on the build before [these](bugs/power-3-existing-directory-not-synced.md) [fixes](bugs/power-1-pruned-files-return.md) | `power-5` fails after `init`. `power-4` passes, so it does not reliably show [the order of a deletion](bugs/power-2-freed-segment-reported-as-damaged.md), which has its own script |
 
-**Limits.** FUSE does not forward `syncfs`. Both scripts use the plain log, whose storage the ledger shares, and neither has an embedded store or a membership change.
+**Limits.** FUSE forwards `syncfs` only to a mount with a block device, which only `power-9` uses. Both scripts use the plain log, whose storage the ledger shares, and neither has an embedded store or a membership change.

@@ -6,7 +6,6 @@
 - **Cause:** `directories.rs` follows `..` out of the mount, and never reaches the source's parent. `open.rs` calls `syncfs` only if a chunk file
   exists.
 - **Fix:** `sync_ancestors` finds the other mounts of the device in `/proc/self/mountinfo`, and syncs the ancestors of the source through them.
-- **Not covered:** In a container, no mount shows the source's parent. Only `syncfs` could reach it, and that helps on no file system that was tried: on ext4 and XFS the
-  tester found the name durable anyway, and FUSE does not forward the call.
+- **Not covered:** In a container, no mount shows the source's parent. That is [power-9](power-9-container-volume-not-synced.md).
 - **Cost:** One read of that file, and an `fsync` for each further ancestor.
 - **Test:** `source_of_a_bind_mount_is_found_through_another_mount_of_its_device`, and the reproduction `power-8`.

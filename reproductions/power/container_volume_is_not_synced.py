@@ -1,15 +1,19 @@
 """power-8 in a container, which has no mount of the volume's parent. CONTROL=1 syncs that parent.
 
-With SYNCFS=1, the container also calls `syncfs` on the volume, which is all that it could do.
+Only `syncfs` reaches that parent, so the file system is one that receives this call.
 """
 
-import os
 import shlex
+import subprocess
 
 from power_cluster import IS_CONTROL, Cluster, ProductFault, run_script, sync_path
 
 
 def check_container(file_system):
+    (probe_path := file_system.get_disk_path("probe") / "unsynced").mkdir()
+    subprocess.check_call(["sync", "--file-system", probe_path])
+    if file_system.list_unsynced("probe"):
+        raise RuntimeError("the kernel does not forward syncfs to the file system")
     with Cluster(file_system, "vsrlog", 1) as cluster:
         disk_path = file_system.get_disk_path("replica0")
         source, target = disk_path / "volume", file_system.root / "container"
@@ -22,8 +26,6 @@ def check_container(file_system):
 
         mount_point = disk_path if disk_path.is_mount() else disk_path.parent
         commands = [f"mount --bind {source} {target}", f"umount -l {mount_point}"]
-        if os.environ.get("SYNCFS") == "1":
-            commands.append(f"sync --file-system {target}")
         script = shlex.quote(" && ".join([*commands, 'exec "$0" "$@"']))
         binary, launcher = cluster.binary, file_system.root / "launcher"
         launcher.write_text(f'#!/bin/sh\nexec unshare --mount sh -c {script} {binary} "$@"\n')
@@ -42,4 +44,4 @@ def check_container(file_system):
     return "expected the volume to survive, and it did"
 
 
-run_script(check_container)
+run_script(check_container, "strict-syncfs")

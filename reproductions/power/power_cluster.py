@@ -1,6 +1,7 @@
 """Runs unchanged replicas on the disks of `volatile_fs.cc`. It needs g++, libfuse3 and permission to mount.
 
-FILE_SYSTEM is strict, ext4 or xfs. BUILD_CACHE_DIR keeps the compiled program, and SYNC_DELAY_US is the maximal delay of a sync.
+FILE_SYSTEM is strict, strict-syncfs, ext4 or xfs. Unlike the first, the second receives `syncfs`, which needs Linux 6.18.
+BUILD_CACHE_DIR keeps the compiled program, and SYNC_DELAY_US is the maximal delay of a sync.
 """
 
 import hashlib
@@ -35,7 +36,7 @@ def wait_until(predicate, timeout_s):
 
 
 class VolatileFileSystem:
-    def __init__(self):
+    def __init__(self, receives_syncfs: bool = False) -> None:
         self.root, self.lock, self.lost_counts = Path(tempfile.mkdtemp()), threading.Lock(), [0, 0]
         self.mount_point, self.runtime_root = self.root / "disks", self.root / "runtime"
         source = SOURCE_DIRECTORY / "volatile_fs.cc"
@@ -50,10 +51,22 @@ class VolatileFileSystem:
             subprocess.check_call(["g++", "-std=c++20", "-O2", source, "-o", binary, *flags])
         self.mount_point.mkdir(), self.runtime_root.mkdir()
         subprocess.check_call(["mount", "-t", "tmpfs", "tmpfs", self.runtime_root])
-        self.process = subprocess.Popen(
-            [binary, self.mount_point], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-        )
-        self.send_command("poll")
+        block_devices = []
+        if receives_syncfs:
+            (image := self.root / "unused-image").write_bytes(bytes(1 << 20))
+            block_devices = subprocess.check_output(["losetup", "--find", "--show", image]).split()
+        try:
+            self.process = subprocess.Popen(
+                [binary, self.mount_point, *block_devices],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                text=True,
+            )
+            self.send_command("poll")
+        finally:
+            for device in block_devices:
+                # The kernel defers this until the unmount.
+                subprocess.check_call(["losetup", "--detach", device])
 
     def send_command(self, *words):
         with self.lock:
@@ -160,9 +173,9 @@ def create_file_system(name):
         "ext4": "mkfs.ext4 -q -N 8192 -J size=16 -E nodiscard,lazy_journal_init=1",
         "xfs": "mkfs.xfs -q -K -l size=64m",
     }
-    return (
-        VolatileFileSystem() if name == "strict" else LoopFileSystem(format_commands[name].split())
-    )
+    if name in format_commands:
+        return LoopFileSystem(format_commands[name].split())
+    return VolatileFileSystem(receives_syncfs={"strict": False, "strict-syncfs": True}[name])
 
 
 def sync_path(path):

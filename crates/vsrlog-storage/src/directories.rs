@@ -11,6 +11,14 @@ use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{XattrFlags, getxattr, setxattr};
+use vsrlog_core::types::Checksum;
+
+use crate::file_identity::FileIdentity;
+
+/// The extended attribute of a directory that identifies the mount whose source is known to be durable.
+const SYNCED_MOUNT_ATTRIBUTE: &str = "user.vsrlog.synced_mount";
+
 /// Each `fsync` may flush the device, even for a clean file. So a larger directory is synced with one `syncfs`, although
 /// that waits for the writes of other programs.
 const MAX_FSYNC_COUNT: usize = 4096;
@@ -22,13 +30,18 @@ pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
 }
 
 /// Makes the names durable that lead to the existing directory `path`, including those of symbolic links in it, and
-/// those of the source of a bind mount if another mount shows them.
+/// those of the source of a bind mount.
 ///
 /// It skips a directory that this user may not read, or whose file system has no `fsync` for it.
 pub fn sync_ancestors(path: &Path) -> io::Result<()> {
     // A process without `/proc` sees no mounts.
     let mounts = fs::read("/proc/self/mountinfo").unwrap_or_default();
-    let mut sources = list_bind_sources(&mounts, &path.canonicalize().unwrap_or_default());
+    let canonical_path = path.canonicalize().unwrap_or_default();
+    if let Some((root, mount_point)) = find_hidden_source(&mounts, &canonical_path) {
+        let sync_file_system = || Ok(rustix::fs::syncfs(File::open(path)?)?);
+        skip_unsupported(sync_hidden_source(path, &root, &mount_point, sync_file_system), path)?;
+    }
+    let mut sources = list_bind_sources(&mounts, &canonical_path);
     // The source may have been deleted, or be covered by another mount.
     sources.retain(|source| source.is_dir());
     let (path, mut visited_ids) = (std::path::absolute(path)?, BTreeSet::new());
@@ -45,12 +58,48 @@ pub fn sync_ancestors(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns the other paths of the mount points above `path`. `mounts` is the content of `/proc/self/mountinfo`.
-fn list_bind_sources(mounts: &[u8], path: &Path) -> Vec<PathBuf> {
-    let mounts = Vec::from_iter(mounts.split(|&byte| byte == b'\n').filter_map(|line| {
+/// Syncs the file system of `path`, which is the only way to reach the parent of the source `root` of `mount_point`.
+///
+/// That waits for the writes of other programs, so an attribute of `path` records it for this mount.
+fn sync_hidden_source(
+    path: &Path,
+    root: &Path,
+    mount_point: &Path,
+    mut sync_file_system: impl FnMut() -> io::Result<()>,
+) -> io::Result<()> {
+    let identity = File::open(mount_point).and_then(FileIdentity::from_file).ok();
+    let expected = Checksum::compute(format!("{root:?} {identity:?}").as_bytes()).0;
+    let mut stored = Checksum::default().0;
+    if getxattr(path, SYNCED_MOUNT_ATTRIBUTE, &mut stored[..]).is_ok() && stored == expected {
+        return Ok(());
+    }
+    // The first call also reports an old error of another program's file.
+    sync_file_system().or_else(|_| sync_file_system())?;
+    // Without the attribute, the next call syncs again.
+    let _ = setxattr(path, SYNCED_MOUNT_ATTRIBUTE, &expected, XattrFlags::empty());
+    Ok(())
+}
+
+/// Returns the device, the root and the mount point of each line of `mounts`, the content of `/proc/self/mountinfo`.
+fn parse_mounts(mounts: &[u8]) -> Vec<(&[u8], PathBuf, PathBuf)> {
+    Vec::from_iter(mounts.split(|&byte| byte == b'\n').filter_map(|line| {
         let mut fields = line.split(|&byte| byte == b' ').skip(2);
         Some((fields.next()?, decode_path(fields.next()?), decode_path(fields.next()?)))
-    }));
+    }))
+}
+
+/// Returns the root and the mount point of the mount that has `path`, unless some mount shows its whole file system.
+fn find_hidden_source(mounts: &[u8], path: &Path) -> Option<(PathBuf, PathBuf)> {
+    let mounts = parse_mounts(mounts);
+    let (device, root, point) = (mounts.iter().filter(|(.., point)| path.starts_with(point)))
+        .max_by_key(|(.., point)| point.as_os_str().len())?;
+    let is_visible = mounts.iter().any(|mount| mount.0 == *device && mount.1 == Path::new("/"));
+    (!is_visible).then(|| (root.clone(), point.clone()))
+}
+
+/// Returns the other paths of the mount points above `path`.
+fn list_bind_sources(mounts: &[u8], path: &Path) -> Vec<PathBuf> {
+    let mounts = parse_mounts(mounts);
     let mut sources = Vec::new();
     for (device, root, _) in mounts.iter().filter(|(.., point)| path.starts_with(point)) {
         for (_, other_root, point) in mounts.iter().filter(|mount| mount.0 == *device) {
@@ -168,5 +217,36 @@ mod tests {
         let list_sources = |path| list_bind_sources(mounts, Path::new(path));
         assert_eq!(list_sources("/data/replica"), [Path::new("/mnt/a disk/new\\volume")]);
         assert_eq!(list_sources("/mnt/a disk/replica"), [] as [&Path; 0]);
+    }
+
+    #[test]
+    fn source_is_hidden_unless_a_mount_shows_the_root_of_its_device() {
+        let mounts = b"1 0 8:1 / / rw - ext4 /dev/sda1 rw\n\
+            2 1 8:1 /srv/volume /visible rw - ext4 /dev/sda1 rw\n\
+            3 1 8:2 /pool/volume /data rw - xfs /dev/sda2 rw\n\
+            4 3 8:3 / /data/disk rw - xfs /dev/sda3 rw\n";
+        let find_source = |path| find_hidden_source(mounts, Path::new(path));
+        assert_eq!(find_source("/data/replica"), Some(("/pool/volume".into(), "/data".into())));
+        for path in ["/visible/replica", "/data/disk/replica", "/database", ""] {
+            assert_eq!(find_source(path), None, "{path}");
+        }
+    }
+
+    #[test]
+    fn hidden_source_is_synced_once_for_each_mount() {
+        let [volume, other_volume] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let count_calls = |root: &str, mount_point: &Path, error_count: usize| {
+            let mut call_count = 0;
+            let result = sync_hidden_source(volume.path(), Path::new(root), mount_point, || {
+                call_count += 1;
+                if call_count > error_count { Ok(()) } else { Err(ErrorKind::StorageFull.into()) }
+            });
+            (call_count, result.is_ok())
+        };
+        assert_eq!(count_calls("/a", volume.path(), 2), (2, false));
+        assert_eq!(count_calls("/a", volume.path(), 1), (2, true));
+        assert_eq!(count_calls("/a", volume.path(), 0), (0, true));
+        assert_eq!(count_calls("/b", volume.path(), 0), (1, true));
+        assert_eq!(count_calls("/b", other_volume.path(), 0), (1, true));
     }
 }
