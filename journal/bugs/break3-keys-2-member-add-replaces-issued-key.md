@@ -7,6 +7,6 @@
   and a renewal keeps it, so the key of a former member is still replaced.
 - **Test:** `key_that_was_issued_in_advance_is_kept_until_its_removal`, and the reproductions `break3-keys-2` and `break2-keys-3`.
 - **Cost:** A removed replica's files have no comment if an earlier release wrote them, or `certificate issue` did while it was a member. If its entry is
-  deleted by hand and the files are not, they are handed out again, and the new replica stops as removed. The manual says to delete both.
-  Such files equal those that were issued in advance, and a client cannot query the revocations (`break2-keys-3b`).
+  deleted by hand and the files are not, they are handed out again, and the new replica stops as removed.
+  That was [break2-keys-3b](break2-keys-3b-revoked-key-without-comment.md).
 - **Rejected:** A comment from `certificate issue` that marks a key as unused is missing in the files of earlier releases, and wrong for a member's new key.

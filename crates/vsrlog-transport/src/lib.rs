@@ -35,6 +35,7 @@ mod profile;
 mod random;
 mod replica;
 mod revocation;
+mod revocation_probe;
 mod routing;
 mod scheduling;
 mod socket;
@@ -61,6 +62,7 @@ pub use process_limits::{read_memory_limit, read_resident_bytes, read_thread_lim
 pub use profile::NetworkOptions;
 pub use replica::{ReplicaEvent, ReplicaTransport, ReplicaTransportConfig};
 pub use revocation::ReplicaKeys;
+pub use revocation_probe::probe_revocation;
 pub use scheduling::ThreadClass;
 pub use statistics::{Counters, TransportStatistics};
 pub use thread_pool::{PoolOptions, ThreadPool};

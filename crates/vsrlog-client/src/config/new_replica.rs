@@ -7,8 +7,11 @@ use std::{fs, io};
 
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Member, Membership};
 use vsrlog_core::types::ReplicaId;
-use vsrlog_transport::{Certificate, CertificateAuthority, CertificateError, Identity};
+use vsrlog_transport::{
+    Certificate, CertificateAuthority, CertificateError, Credentials, Identity, probe_revocation,
+};
 
+use super::address::resolve_addresses;
 use super::{Config, ConfigError, ReplicaConfig};
 
 /// Where a replica of a new cluster runs.
@@ -41,8 +44,9 @@ impl Config {
     /// An entry with that address is reused, so the call can be repeated. Otherwise the id is a new
     /// one, or, after 15 replicas, the lowest one that `membership` has freed. Existing files of an id that is no member
     /// may be those of a removed replica, whose key is revoked. If the authority's key is on this machine, they are
-    /// therefore replaced, unless this method has issued them for the same address, epoch and authority. Files that
-    /// were issued in advance, for an id without an entry, are kept.
+    /// therefore replaced, unless this method has issued them for the same address, epoch and authority. Files from
+    /// another source, such as `certificate issue`, are kept unless a member has revoked their key or their entry is
+    /// removed. That query blocks for about 2 s if a member is down.
     pub fn add_replica(
         &mut self,
         location: ReplicaLocation,
@@ -87,13 +91,18 @@ impl Config {
             membership.get_epoch(),
             config.cluster_id
         );
-        let has_entry = self.replicas.get(index).is_some_and(|entry| !entry.address.is_empty());
+        let entry = self.replicas.get(index).filter(|entry| !entry.address.is_empty());
         let text = fs::read_to_string(certificate).ok();
-        let is_issued_in_advance = !has_entry
-            && text.as_ref().is_some_and(|text| !text.contains(Self::ORIGIN_COMMENT_PREFIX));
+        let can_replace_key = owns_key && config.authority_key.exists();
+        // Without an answer, an entry is the only evidence that the id has had a member.
+        let is_issued_in_advance = can_replace_key
+            && text.as_ref().is_some_and(|text| !text.contains(Self::ORIGIN_COMMENT_PREFIX))
+            && entry.is_none_or(|entry| {
+                !entry.is_removed && entry.address == config.replicas[index].address
+            })
+            && !config.query_revocation(id, membership).unwrap_or(entry.is_some());
         let is_unused =
             is_issued_in_advance || text.is_some_and(|text| text.ends_with(&origin_comment));
-        let can_replace_key = owns_key && config.authority_key.exists();
         if !is_issued || can_replace_key && (!is_unused || config.has_old_authority(certificate)?) {
             let mut issued =
                 CertificateAuthority::load(&config.authority_certificate, &config.authority_key)?
@@ -104,13 +113,13 @@ impl Config {
                 retire_file(key)?;
             }
             issued.save(certificate, key)?;
-        } else if can_replace_key && is_issued_in_advance {
+        } else if is_issued_in_advance {
             // The file is valid without the comment, so a read-only one does not prevent the addition.
             let result = (fs::File::options().append(true).open(certificate))
                 .and_then(|mut file| file.write_all(format!("\n{origin_comment}").as_bytes()));
             if let Err(error) = result {
                 tracing::warn!(
-                    "cannot append to {}, so a repetition replaces its key: {error}",
+                    "cannot append the origin of its key to {}: {error}",
                     certificate.display()
                 );
             }
@@ -135,6 +144,17 @@ impl Config {
             (replica.address, replica.zone) = (address.clone(), *zone);
         }
         self.complete_paths(&std::path::absolute(directory).unwrap_or(directory.to_owned()));
+    }
+
+    /// Returns whether a member of `membership` has revoked the key in the files of `id`, or `None` if that is unknown.
+    fn query_revocation(&self, id: ReplicaId, membership: &Membership) -> Option<bool> {
+        let ReplicaConfig { certificate, key, .. } = &self.replicas[id.to_index()];
+        let credentials = Credentials::load(&self.authority_certificate, certificate, key).ok()?;
+        let members = self.iter_replicas().filter(|&(id, _)| membership.contains(id));
+        let members = members.filter_map(|(id, replica)| {
+            Some((id, resolve_addresses("address", &replica.address).ok()?))
+        });
+        probe_revocation(&credentials, members.collect())
     }
 
     /// Returns whether the chain at `path` is not from the newest authority, like that of a replica that was

@@ -111,3 +111,23 @@ fn key_that_a_rotation_has_locked_out_is_replaced() {
     let (_, key) = add_replica(&cluster, &mut config, 1);
     assert!(key != removed_key, "the new replica has the removed replica's key");
 }
+
+/// Writes files without a comment for replica 1, as `certificate issue` does, and returns the key.
+fn issue_files(config: &Config) -> Vec<u8> {
+    let [certificate_path, key_path] = ["replica-1.pem", "replica-1.key"]
+        .map(|name| config.authority_certificate.with_file_name(name));
+    let authority =
+        CertificateAuthority::load(&config.authority_certificate, &config.authority_key).unwrap();
+    let issued = authority.issue_certificate(&Identity::Replica(ReplicaId(1))).unwrap();
+    issued.save(&certificate_path, &key_path).unwrap();
+    fs::read(&key_path).unwrap()
+}
+
+#[test]
+fn key_that_was_issued_for_an_existing_entry_is_kept() {
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let mut config = cluster.get_config().clone();
+    config.replicas.push(ReplicaLocation::new("127.0.0.1:1", 0).into());
+    let issued_key = issue_files(&config);
+    assert!(add_replica(&cluster, &mut config, 1).1 == issued_key, "the key was replaced");
+}
