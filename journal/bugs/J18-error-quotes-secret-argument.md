@@ -8,4 +8,7 @@
 - **Failed:** Selecting the errors of files by their text missed "holds no backup".
 - **Test:** `secret_in_place_of_an_argument_is_not_quoted`, and the reproduction `J18`.
 - **Cost:** A mistyped name of that form appears as `REDACTED`.
-- **Limit:** A password of another form cannot be told from a mistyped name, which an error must quote. The libraries quote any path that is not PEM text.
+- **Numbers:** A usage error omits any value with a letter that fails to parse as a number, because the option's name identifies it. The test is
+  `password_in_place_of_a_number_is_not_quoted`.
+- **Limit:** `--config correct-horse` has the same arguments and the same files whether that word is a password or a mistyped name, so the command prints the same error.
+  It could omit the password only by naming no missing file at all. The libraries quote any path that is not PEM text. `password_in_place_of_a_path_is_not_quoted` is expected to fail.

@@ -1,10 +1,13 @@
 //! Keeps a secret out of errors if it was passed in place of a path, a number or another argument.
 
+use std::error::Error;
 use std::io::Write;
+use std::num::{ParseFloatError, ParseIntError};
 use std::path::Path;
 use std::sync::OnceLock;
 
 use clap::ArgMatches;
+use clap::error::{ContextKind, ContextValue};
 
 const PLACEHOLDER: &str = "REDACTED";
 /// The length of the shortest generated credentials.
@@ -20,7 +23,9 @@ static SECRET_VALUES: OnceLock<Vec<String>> = OnceLock::new();
 /// Like [`clap::Parser::parse`], but keeps arguments that look like keys or tokens out of its usage errors, and out of
 /// those of [`report_error`](crate::report_error).
 pub fn parse_arguments<T: clap::Parser>() -> T {
-    let matches = T::command().try_get_matches().unwrap_or_else(|error| exit_with_error(&error));
+    let matches = T::command()
+        .try_get_matches()
+        .unwrap_or_else(|error| exit_with_error(&redact_number(error)));
     SECRET_VALUES.get_or_init(|| list_secret_values(&matches));
     T::from_arg_matches(&matches)
         .unwrap_or_else(|error| exit_with_error(&error.format(&mut T::command())))
@@ -29,6 +34,19 @@ pub fn parse_arguments<T: clap::Parser>() -> T {
 /// Returns the `message` of a failed command without the secrets among its arguments.
 pub(crate) fn redact_error(message: String) -> String {
     SECRET_VALUES.get().into_iter().flatten().map(String::as_str).fold(message, redact_parts)
+}
+
+/// Omits a value that is no number. The error still names its option.
+fn redact_number(mut error: clap::Error) -> clap::Error {
+    if error
+        .source()
+        .is_some_and(|cause| cause.is::<ParseIntError>() || cause.is::<ParseFloatError>())
+        && let Some(ContextValue::String(value)) = error.get(ContextKind::InvalidValue)
+        && value.contains(char::is_alphabetic)
+    {
+        error.insert(ContextKind::InvalidValue, ContextValue::String(PLACEHOLDER.to_owned()));
+    }
+    error
 }
 
 fn exit_with_error(error: &clap::Error) -> ! {
