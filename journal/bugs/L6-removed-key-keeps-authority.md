@@ -26,3 +26,13 @@
 
 A replica that has not heard of the removal cannot refuse the key, because to it the holder is a member. That covers a member that was down and an empty
 directory, each until its first link to a member, and clients, which store nothing. A rotation of the authority covers those, and a key that was never recorded.
+
+Each case has a test that is expected to fail, and a second run with the same inputs in which the key must be accepted.
+
+| Test | The run with the same inputs |
+|---|---|
+| `client_refuses_the_key_of_a_removed_replica` | The replica was never removed, and the client has the same files and reaches only that replica. |
+| `member_that_missed_the_removal_refuses_the_key` | The removal never happened, and the other members are down. Refusing peers until a quorum confirms them would keep that quorum from forming. |
+| `unrecorded_key_of_a_removed_replica_is_refused` | The key was issued for the new owner of the id. No certificate of release 0.2.0 or of another authority names an epoch. Refusing unknown keys was tried, and lost data. |
+
+Only short-lived certificates would end the first two, and a cluster would then stop whenever its authority is unavailable.

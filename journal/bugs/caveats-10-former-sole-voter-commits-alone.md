@@ -39,6 +39,7 @@ Only a witness outside the restored machines can tell the runs apart, and each c
 | The archive records each growth | A sole voter would have to wait while its archive is down, and most have none. |
 | A client presents the latest epoch that it has seen | A new client, or one that was restored with the machine, has seen none. |
 | A lease that expires, after which a start needs an operator | A power loss that outlasts the lease needs one too. |
+| A second record of the growth on the machine's own disk | An image restores it too, and another machine or a new container lacks it. No directory outside the data directory is both durable and writable for every service user. |
 | A growth revokes the first voter's key | The copy and the clients that trust it never hear of the revocation. |
 
 A later epoch alone is not enough for the wait. A new standby or state machine version also starts one, and neither lets the others commit without this replica.

@@ -143,3 +143,71 @@ async fn reused_id_and_address_admit_only_a_new_key() {
     cluster.start_replica(id).unwrap();
     cluster.wait_until_ready().unwrap();
 }
+
+/// Known bug: a client stores nothing, so this equals a connection from before the removal.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a client accepts the removed replica")]
+async fn client_refuses_the_key_of_a_removed_replica() {
+    let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
+    let (mut old_config, old_directory) = (cluster.get_config().clone(), create_directory());
+    copy_directory(cluster.get_data_directory(FIRST), old_directory.path());
+    old_config.replicas[0].data_directory = old_directory.path().into();
+    cluster.start_stopped_replicas().unwrap();
+    let operator = cluster.connect_operator().await.unwrap();
+    let voter = add_current_standby(&mut cluster, &operator).await;
+    operator.change_voters(&[voter], &[FIRST], true).await.unwrap();
+    operator.remove_standby(FIRST).await.unwrap();
+    let _ = cluster.stop_replica(FIRST);
+    cluster.stop_replica(voter).unwrap();
+
+    let _removed_replica = start_trusted_replica(&old_config, FIRST);
+    let result = Connector::new(&old_config, create_client_options()).unwrap().connect().await;
+    assert!(result.is_err(), "a client accepts the removed replica");
+}
+
+/// Known bug: to that member, the removed replica is a member.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the member accepts the removed replica")]
+async fn member_that_missed_the_removal_refuses_the_key() {
+    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let operator = cluster.connect_operator().await.unwrap();
+    let id = add_current_standby(&mut cluster, &operator).await;
+    [FIRST, id].into_iter().for_each(|id| cluster.stop_replica(id).unwrap());
+    operator.with_history_loss_allowed().remove_standby(id).await.unwrap();
+    [1, 2].into_iter().for_each(|id| cluster.stop_replica(ReplicaId(id)).unwrap());
+
+    [FIRST, id].into_iter().for_each(|id| cluster.start_replica(id).unwrap());
+    let member = cluster.get_replica(FIRST);
+    let is_linked = || member.get_status().linked_replicas.contains(&id);
+    wait_until("the member accepts or refuses the key", || {
+        is_linked() || member.get_transport_statistics().refused_connection_count > 0
+    })
+    .await;
+    assert!(!is_linked(), "the member accepts the removed replica");
+}
+
+/// Known bug: a replica records no key before it has joined a view, and none under release 0.2.0.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the unrecorded key is admitted")]
+async fn unrecorded_key_of_a_removed_replica_is_refused() {
+    let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let operator = cluster.connect_operator().await.unwrap().with_history_loss_allowed();
+    let address = find_free_address().unwrap().to_string();
+    let directory = cluster.get_directory().to_owned();
+    let membership = operator.get_membership().await.unwrap();
+    let location = ReplicaLocation::new(&address, 0);
+    let id = cluster.get_config_mut().add_replica(location, &membership, &directory).unwrap();
+    operator.add_standby(id, Some(&address), 0).await.unwrap();
+    operator.remove_standby(id).await.unwrap();
+    operator.add_standby(id, Some(&address), 0).await.unwrap();
+
+    let replica =
+        Replica::start(cluster.get_config(), id, Default::default(), RequestCounter::default());
+    let replica = replica.unwrap();
+    tokio::select! {
+        _ = replica.wait_async() => {}
+        () = wait_until("the replica is ready", || replica.get_status().is_ready()) => {
+            panic!("the unrecorded key is admitted")
+        }
+    }
+}
