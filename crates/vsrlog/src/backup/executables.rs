@@ -26,7 +26,8 @@ pub(super) fn find_majority_id<'a>(
 }
 
 /// Returns the record of `metadata`. Its id is unknown if it is that of a minority, whose state the others would have
-/// outvoted at the next checkpoint. `majority_id` is a result of [`find_majority_id`].
+/// outvoted at the next checkpoint, or if the directory was erased and has not finished a replay. `majority_id`
+/// is a result of [`find_majority_id`].
 pub(super) fn get_majority_record(
     metadata: &DirectoryMetadata,
     majority_id: Option<u64>,
@@ -34,7 +35,7 @@ pub(super) fn get_majority_record(
     let record = metadata.executable;
     let is_minority =
         majority_id.map_or(metadata.verdict.has_minority_executable(), |id| id != record.id);
-    if is_minority && record.id != 0 {
+    if is_minority && record.id != 0 || record == ExecutableRecord::ERASED {
         return ExecutableRecord { id: ExecutableRecord::UNKNOWN_ID, ..record };
     }
     record
