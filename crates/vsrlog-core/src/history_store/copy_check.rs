@@ -46,11 +46,15 @@ impl HistoryWorker {
     ) -> TaskResult {
         let chunks =
             BTreeSet::from_iter(Manifest::load_from(&*self.store, manifest)?.iter_chunks());
-        let mut size_bytes = 0;
+        let (mut size_bytes, mut last_intact) = (0, None);
         for &id in chunks.range((Bound::Excluded(previous), Bound::Unbounded)) {
             (step.pace)(id.size as usize);
-            self.store.read_chunk(id)?;
-            size_bytes += id.size;
+            if let Err(error) = self.store.read_chunk(id) {
+                // A later checkpoint may have freed the chunk. If it is damaged instead, the next step fails at it.
+                let copy = IntactCopy::ChunksThrough(last_intact.ok_or(error)?);
+                return Ok(StepOutcome::Checked { copy, size_bytes });
+            }
+            (size_bytes, last_intact) = (size_bytes + id.size, Some(id));
             if size_bytes >= STEP_BYTES {
                 return Ok(StepOutcome::Checked {
                     copy: IntactCopy::ChunksThrough(id),
