@@ -542,15 +542,15 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break2-keys-1 | loss | `former_sole_voter_refuses_current_members` | [Fixed](bugs/break2-keys-1-former-sole-voter-refuses-members.md) |
 | break2-keys-2 | hang | `voter_refuses_member_with_reused_id` | [Fixed](bugs/break2-keys-2-voter-refuses-reused-id.md) |
 | break2-keys-3 | other | `added_replica_gets_revoked_key` | [Fixed](bugs/break2-keys-3-member-add-reuses-revoked-key.md) |
-| break2-keys-3b | other | `added_replica_gets_revoked_key_of_earlier_release` | Open |
+| break2-keys-3b | other | `added_replica_gets_revoked_key_of_earlier_release` | [Fixed](bugs/break2-keys-3b-revoked-key-without-comment.md) |
 | break2-keys-4 | hang | `mark_archive_takes_archive_from_replicas` | [Fixed](bugs/break2-keys-4-mark-archive-changes-group.md) |
 | break2-keys-5 | hang | `upgrade_stops_voter_added_during_downgrade` | [Fixed](bugs/break2-keys-5-revocation-outlives-downgrade.md) |
 | break3-keys-1 | loss | `forced_cluster_counts_removed_replica_at_reused_address` | [Fixed](bugs/break3-keys-1-removed-replica-counts-at-reused-address.md) |
-| break3-keys-1b | loss | `forced_cluster_counts_replica_removed_by_earlier_release` | Open |
+| break3-keys-1b | loss | `forced_cluster_counts_replica_removed_by_earlier_release` | [Fixed](bugs/break3-keys-1b-replica-removed-by-earlier-release-counts.md) |
 | break3-keys-2 | other | `renewal_after_member_add_mismatches_deployed_key` | [Fixed](bugs/break3-keys-2-member-add-replaces-issued-key.md) |
 | break3-keys-3 | hang | `upgrade_reinstates_replaced_key` | [Fixed](bugs/break3-keys-3-upgrade-reinstates-replaced-key.md) |
 | break3-keys-4 | other | `mark_archive_writes_unreadable_marker` | [Fixed](bugs/break3-keys-4-mark-archive-writes-unreadable-marker.md) |
-| power-9 | loss | `container_volume_is_not_synced` | [Open](bugs/power-9-container-volume-not-synced.md) |
+| power-9 | loss | `container_volume_is_not_synced` | [Fixed](bugs/power-9-container-volume-not-synced.md) |
 | clients3x-7 | wrong | `import_suspended_before_first_row_takes_over` | [Fixed](bugs/clients3x-7-suspended-import-takes-over.md) |
 | clients3x-7b | wrong | `import_suspended_before_finished_repetition_pays` | [Open](bugs/clients3x-7-suspended-import-takes-over.md) |
 | operator3-1 | hang | `smaller_replacement_exceeds_memory_limit` | [Open](bugs/operator3-1-smaller-replacement-exceeds-memory-limit.md) |
@@ -580,11 +580,14 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break4-repairs-1 | hang | `root_replica_without_chown_cannot_open_store` | [Fixed](bugs/break4-repairs-1-root-replica-without-chown.md) |
 | break4-repairs-2 | wrong | `split_amount_with_two_commas_is_paid` | [Fixed](bugs/break4-repairs-2-split-amount-with-two-commas.md) |
 | break4-repairs-3 | other | `two_numeric_columns_are_refused` | [Open, no fix is possible](bugs/break4-repairs-3-two-numeric-columns-are-refused.md) |
-| break4-repairs-4 | hang | `member_add_replaces_key_issued_for_entry` | [Open](bugs/break4-repairs-4-member-add-replaces-key-issued-for-entry.md) |
+| break4-repairs-4 | hang | `member_add_replaces_key_issued_for_entry` | [Fixed](bugs/break4-repairs-4-member-add-replaces-key-issued-for-entry.md) |
 | break4-repairs-5 | wrong | `python_export_skips_after_rollback_and_deletion` | [Fixed](bugs/break4-repairs-5-python-export-skips-after-rollback-and-deletion.md) |
 | break4-ledger-2 | hang | `slow_archive_starves_consumers` | [Open](bugs/break4-ledger-2-slow-archive-starves-consumers.md) |
 | break5-1 | wrong | `split_amount_before_fee_column_is_paid` | [Fixed](bugs/break5-1-split-amount-before-fee-column.md) |
 | break5-2 | other | `cost_centre_and_tax_are_refused` | [Fixed](bugs/break5-2-cost-centre-and-tax-are-refused.md) |
-| break5-3 | hang | `offline_backup_without_chown_blocks_upgrade` | [Open](bugs/break5-3-backup-without-chown-blocks-upgrade.md) |
+| break5-3 | hang | `offline_backup_without_chown_blocks_upgrade` | [Fixed](bugs/break5-3-backup-without-chown-blocks-upgrade.md) |
+| core4-1 | hang | `removal_never_finishes_under_load` | [Fixed](bugs/core4-1-removal-never-finishes-under-load.md) |
+| core4-2 | loss | `backup_of_replacement_omits_executable` | [Fixed](bugs/core4-2-backup-of-replacement-omits-executable.md) |
+| core4-2b | hang | `backup_of_replacement_needs_consent` | [Open](bugs/core4-2-backup-of-replacement-omits-executable.md) |
 | clients5-1 | wrong | `resumed_export_skips_rest_of_op` | [Fixed](bugs/clients5-1-resumed-export-skips-rest-of-op.md) |
 | clients5-2 | wrong | `go_writer_continues_after_ended_context` | [Fixed](bugs/clients5-2-go-writer-continues-after-ended-context.md) |
