@@ -193,9 +193,13 @@ impl VerdictRecord {
 
     /// Returns whether the sender of this record runs the executable with `executable_id`.
     pub(crate) fn has_executable(&self, executable_id: u64) -> bool {
-        self.kind == Self::NO_VERDICT
-            && self.participants_or_checksum != 0
-            && self.participants_or_checksum == executable_id as u32
+        let low_bits = self.get_running_executable();
+        low_bits != 0 && low_bits == executable_id as u32
+    }
+
+    /// Returns the low bits of the executable that the sender of this record runs, or zero.
+    pub(crate) fn get_running_executable(&self) -> u32 {
+        if self.kind == Self::NO_VERDICT { self.participants_or_checksum } else { 0 }
     }
 
     /// Decodes the verdict. An unknown kind counts as [`Verdict::Outvoted`].

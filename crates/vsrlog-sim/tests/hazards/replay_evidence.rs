@@ -148,6 +148,43 @@ fn executable_that_first_starts_after_every_disk_is_erased_needs_consent() {
     }
 }
 
+/// Replaces the disks of B and C while A is ready, and then that of A. Asserts that a further executable does not answer.
+#[track_caller]
+fn assert_refusal_after_erasures_beside_ready_voter(mut cluster: Cluster) -> Cluster {
+    cluster.stall_stage(A, Stage::Checkpoint);
+    for replica in [B, C] {
+        cluster.stall_stage(replica, Stage::Apply);
+        replace_disk(&mut cluster, replica, UPGRADED_EXECUTABLE_ID);
+    }
+    cluster.stall_stage(A, Stage::Apply);
+    replace_disk(&mut cluster, A, UPGRADED_EXECUTABLE_ID);
+    [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+    cluster.resume_stage(A, Stage::Checkpoint);
+    [A, B, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Apply));
+    cluster.run_for(SECOND);
+
+    restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID + 1);
+    assert_none_is_ready(&mut cluster, &[A, B, C]);
+    cluster
+}
+
+#[test]
+fn changed_executable_needs_consent_after_the_disks_are_erased_beside_a_ready_voter() {
+    let (cluster, client) = start_with_large_state(3);
+    let mut cluster = assert_refusal_after_erasures_beside_ready_voter(cluster);
+
+    restart_with_executable(&mut cluster, &[A, B, C], 1);
+    assert_replicas_respond(&mut cluster, client, &[A, B, C]);
+}
+
+/// The heartbeats of release 0.2.0 name no executable, like those of an id whose low 32 bits are zero.
+#[test]
+fn changed_executable_needs_consent_after_the_disks_are_erased_beside_an_unnamed_executable() {
+    let (mut cluster, client) = start_with_large_state(3);
+    upgrade_in_turn(&mut cluster, client, &[A, B, C], 1 << 32);
+    assert_refusal_after_erasures_beside_ready_voter(cluster);
+}
+
 #[test]
 fn unchanged_voter_needs_consent_for_the_requests_of_another_executable_beside_erased_disks() {
     let (mut cluster, client) = start_with_large_state(3);

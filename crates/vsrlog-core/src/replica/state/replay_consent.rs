@@ -20,7 +20,7 @@ use crate::replica::state::replay_check::{ReplayDecision, ReplayInputs};
 use crate::storage::{ExecutableRecord, StoredState};
 use crate::types::{OpNumber, ReplicaId, ReplicaSet};
 
-/// Replaces the low bits of an executable if the voters record different ones.
+/// Replaces the low bits of an executable if the voters record different ones, or one that they do not name.
 const CONFLICTING_EXECUTABLES: u32 = ExecutableRecord::UNKNOWN_ID as u32;
 
 #[derive(Clone, Debug, Default)]
@@ -173,12 +173,19 @@ impl ReplayConsent {
                 self.contested_executable = Some(low_bits);
             }
             if self.is_erased() {
-                self.recorded_executable =
-                    match (self.recorded_executable, heartbeat.verdict.get_recorded_executable()) {
-                        (0, bits) | (bits, 0) => bits,
-                        (own_bits, peer_bits) if own_bits == peer_bits => own_bits,
-                        _ => CONFLICTING_EXECUTABLES,
-                    };
+                let running_bits = heartbeat.verdict.get_running_executable();
+                let peer_bits = match heartbeat.replay.stage {
+                    // Release 0.2.0 names no executable.
+                    _ if is_other && running_bits == 0 => CONFLICTING_EXECUTABLES,
+                    // A finished check records the running executable.
+                    ReplayStage::Finished => running_bits,
+                    _ => heartbeat.verdict.get_recorded_executable(),
+                };
+                self.recorded_executable = match (self.recorded_executable, peer_bits) {
+                    (0, bits) | (bits, 0) => bits,
+                    (own_bits, _) if own_bits == peer_bits => own_bits,
+                    _ => CONFLICTING_EXECUTABLES,
+                };
             }
         }
     }
