@@ -273,3 +273,29 @@ fn every_declined_row_is_reported_and_a_closed_pipe_stops_none() {
     assert_eq!(cluster.get_balance("2"), 50_000);
     cluster.expect_import_error("transfers --name rent", &content, "line 151 failed");
 }
+
+#[test]
+fn unique_reference_that_may_be_a_formatted_number_is_refused() {
+    let build_file = |cell: &str| format!("from,to,amount,unique_reference\n1,2,500,{cell}\n");
+    let refused_files = ["4711.0", "\"4711,00\"", "\"4,711\"", "4.711", "4 711"].map(build_file);
+    let accepted_files = ["4711", "2027.001", "47.11", "INV-4711.0", "4711-"].map(build_file);
+    let mut accepted = Vec::from_iter(accepted_files.iter().map(|file| ("", file.as_str(), 500)));
+    accepted.push(("--assume-intact", &refused_files[0], 500));
+    check_transfers(
+        &refused_files.each_ref().map(|file| ("", file.as_str(), "may be a formatted number")),
+        &accepted,
+    );
+}
+
+#[test]
+fn rows_with_a_leading_field_that_the_header_lacks_are_refused() {
+    let refused_files = ["\t", ";", ","]
+        .map(|delimiter| "from,to,amount,memo\n1,2,23,500,\n".replace(',', delimiter));
+    check_transfers(
+        &refused_files.each_ref().map(|file| ("", file.as_str(), "the header has 4")),
+        &[
+            ("", "from;to;amount;memo\n1;2;500;rent;\n", 500),
+            ("", "from;to;amount;code;\n1;2;500;7;\n", 500),
+        ],
+    );
+}

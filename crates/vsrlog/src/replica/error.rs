@@ -79,8 +79,8 @@ pub enum ReplicaError {
     /// A shutdown has ended the quorum, and its checkpoint of the requests up to `last_op` has timed out. Nothing is lost.
     #[error(
         "the shutdown timed out before a checkpoint covered the requests up to op {last_op}. The data directory is \
-         intact, but a changed binary may refuse it; before an upgrade, start this binary, run `checkpoint`, and shut \
-         the cluster down again"
+         intact, but a changed binary may refuse it; before an upgrade, start this binary, wait until `status` shows \
+         a checkpoint of that op, and shut the cluster down again. Client::request_checkpoint shortens the wait"
     )]
     ShutdownCheckpointTimeout { last_op: OpNumber },
     /// The application's `method` panicked with `message`, at `op`.

@@ -4,6 +4,7 @@
 use anyhow::{bail, ensure};
 use csv::StringRecord;
 
+use super::UNIQUE_REFERENCE;
 use super::columns::{Header, Schema};
 use super::splits::SplitDetector;
 use super::values::{is_digits, parse_number, strip_formula};
@@ -131,6 +132,7 @@ impl<'a> DamageDetector<'a> {
         self.decimal_mark =
             amount_index.and_then(|index| self.find_decimal_mark(&record[index])).or(decimal_mark);
         self.check_quoted_lines(text, 1)?;
+        self.check_unique_reference(record)?;
         if let Some(detector) = &mut self.split_detector {
             detector.add_row(line, record, text);
         }
@@ -149,6 +151,21 @@ impl<'a> DamageDetector<'a> {
             _ => {}
         }
         self.shortest_row = self.shortest_row.min((field_count, line));
+        Ok(())
+    }
+
+    /// A reference such as `4711.0` is text, and so differs from the number 4711 that an earlier file has paid.
+    fn check_unique_reference(&self, record: &StringRecord) -> anyhow::Result<()> {
+        let cell = self.header.find_index(UNIQUE_REFERENCE).and_then(|index| record.get(index));
+        let Some(cell) = cell.filter(|_| !self.options.assumes_intact) else { return Ok(()) };
+        let is_whole_number = |mark| {
+            parse_number(cell, mark)
+                .is_some_and(|number| !number.is_negative && number.fraction.is_empty())
+        };
+        ensure!(
+            parse_id(cell).is_ok() || !['.', ','].into_iter().any(is_whole_number),
+            "the unique_reference {cell:?} may be a formatted number, which would not match that number; write only its digits, or, if it is text, pass --assume-intact"
+        );
         Ok(())
     }
 

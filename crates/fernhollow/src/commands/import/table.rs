@@ -171,7 +171,7 @@ pub(super) fn read_rows<T>(
     let describe_line =
         |line: u64| format!("nothing was imported: line {line} of {}", path.display());
     let mut detector = DamageDetector::new(&header, schema, delimiter, damage_options);
-    let mut shape = RowShape::new(&header, schema, delimiter);
+    let mut shape = RowShape::new(&header, schema);
     let mut unknown_columns = Vec::from_iter(
         header.unknown_indexes.iter().map(|&index| (index, ValueClassifier::default())),
     );
@@ -240,7 +240,6 @@ pub(super) fn read_rows<T>(
 struct RowShape<'a> {
     header: &'a Header,
     required_indexes: Vec<usize>,
-    delimiter: u8,
     /// It includes the empty fields at the end of the header.
     header_field_count: usize,
     /// The line and the field count of the first row.
@@ -248,10 +247,10 @@ struct RowShape<'a> {
 }
 
 impl<'a> RowShape<'a> {
-    fn new(header: &'a Header, schema: Schema, delimiter: u8) -> Self {
+    fn new(header: &'a Header, schema: Schema) -> Self {
         let required_indexes =
             schema.required.iter().filter_map(|column| header.find_index(column)).collect();
-        Self { header, required_indexes, delimiter, header_field_count: 0, first_row: None }
+        Self { header, required_indexes, header_field_count: 0, first_row: None }
     }
 
     fn check_row(&mut self, line: u64, record: &StringRecord, text: &str) -> anyhow::Result<()> {
@@ -279,10 +278,8 @@ impl<'a> RowShape<'a> {
                 && record[index].parse::<f64>().is_ok()
         };
         ensure!(
-            self.delimiter != b','
-                || record.len() <= self.header_field_count
-                || !(1..column_count).any(may_continue_number),
-            "it has {} fields, and the header has {}; quote each number that contains a comma, or end the header with a comma too",
+            record.len() <= self.header_field_count || !(1..column_count).any(may_continue_number),
+            "it has {} fields, and the header has {}; name each column, quote each number that contains the delimiter, or end the header with a delimiter too",
             record.len(),
             self.header_field_count
         );

@@ -58,7 +58,7 @@ fn join_groups(text: &str) -> Option<String> {
 /// One reading of the text of an amount.
 #[derive(PartialEq)]
 pub(super) struct Number<'a> {
-    is_negative: bool,
+    pub(super) is_negative: bool,
     whole: String,
     /// It has no trailing zero.
     pub(super) fraction: &'a str,
