@@ -66,7 +66,8 @@ impl ExecutableRecord {
         Self { start_op: Self::ERASED.start_op + u64::from(low_bits), ..Self::ERASED }
     }
 
-    pub(crate) fn is_erased(self) -> bool {
+    /// Returns whether this is [`Self::ERASED`], with or without the executable that the peers record.
+    pub fn is_erased(self) -> bool {
         self.id == 0 && self.start_op >= Self::ERASED.start_op
     }
 

@@ -147,7 +147,7 @@ impl VerdictRecord {
 
     /// Returns the op up to which most voters ran the replica's executable, or zero. It is the highest possible op while
     /// they do. Only the superblock has it.
-    pub(crate) fn get_majority_op(&self) -> OpNumber {
+    pub fn get_majority_op(&self) -> OpNumber {
         if self.kind == Self::NO_VERDICT { self.last_op } else { OpNumber(0) }
     }
 

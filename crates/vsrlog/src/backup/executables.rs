@@ -31,14 +31,24 @@ pub(super) fn find_majority_id<'a>(
 pub(super) fn get_majority_record(
     metadata: &DirectoryMetadata,
     majority_id: Option<u64>,
-) -> ExecutableRecord {
-    let record = metadata.executable;
+) -> BoundedRecord {
+    let mut record = metadata.executable;
     let is_minority =
         majority_id.map_or(metadata.verdict.has_minority_executable(), |id| id != record.id);
-    if is_minority && record.id != 0 || record == ExecutableRecord::ERASED {
-        return ExecutableRecord { id: ExecutableRecord::UNKNOWN_ID, ..record };
+    if record.is_erased() {
+        record = ExecutableRecord { id: ExecutableRecord::UNKNOWN_ID, ..ExecutableRecord::ERASED };
+    } else if is_minority && record.id != 0 {
+        record.id = ExecutableRecord::UNKNOWN_ID;
     }
-    record
+    let max_op = Some(metadata.verdict.get_majority_op()).filter(|&op| op > OpNumber(0));
+    BoundedRecord { record, max_op }
+}
+
+/// The record of a directory. Until its replay has finished, a restarted replica keeps that record, and fetches entries
+/// that another executable may have executed. They follow `max_op`.
+pub(super) struct BoundedRecord {
+    record: ExecutableRecord,
+    max_op: Option<OpNumber>,
 }
 
 /// The executable `id` has executed the ops after `start_op` and up to `last_op`.
@@ -55,8 +65,9 @@ pub(super) struct Executables(Vec<ExecutedRange>);
 
 impl Executables {
     /// Adds the `record` of a directory whose log ends at `last_op`.
-    pub(super) fn add_record(&mut self, record: ExecutableRecord, last_op: OpNumber) {
-        let ExecutableRecord { id, start_op, .. } = record;
+    pub(super) fn add_record(&mut self, record: BoundedRecord, last_op: OpNumber) {
+        let last_op = record.max_op.map_or(last_op, |max_op| max_op.min(last_op));
+        let ExecutableRecord { id, start_op, .. } = record.record;
         // Another executable may have run between two ranges that do not overlap.
         let overlapping = (self.0.iter_mut()).rfind(|range| {
             range.id == id && start_op <= range.last_op && range.start_op <= last_op
@@ -137,7 +148,7 @@ mod tests {
         ] {
             let record =
                 ExecutableRecord { id, start_op: OpNumber(start_op), ..Default::default() };
-            executables.add_record(record, OpNumber(last_op));
+            executables.add_record(BoundedRecord { record, max_op: None }, OpNumber(last_op));
         }
         for (checkpoint_op, last_op, expected_id) in [
             (0, 5, ExecutableRecord::UNKNOWN_ID),
