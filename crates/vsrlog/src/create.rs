@@ -6,6 +6,7 @@
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use vsrlog_core::quorum::InvalidMembership;
 use vsrlog_core::storage::DurableState;
@@ -66,7 +67,7 @@ pub fn create_cluster_with_archive(
         config.archive = archive;
         let Some(archive) = &config.archive else { return Ok(()) };
         create_archive_directory(archive)?;
-        mark_archive(config)
+        open_configured_archive(config)?.write_marker().map_err(CreateError::Archive)
     })
 }
 
@@ -98,11 +99,15 @@ fn create_archive_directory(archive: &ArchiveConfig) -> Result<(), CreateError> 
 /// to a cluster, or after replacing a lost one. The replicas may be running, and a directory must exist.
 ///
 /// Replicas do not use an empty store without this marker, because it may be the mount point of an archive that is not
-/// mounted. For the same reason, do not call this at each start.
+/// mounted. For the same reason, do not call this at each start. If the store had no marker, the replicas verify every
+/// object again, and upload those that it lacks.
 pub fn mark_archive(config: &Config) -> Result<(), CreateError> {
-    let archive = SegmentObjects::open_archive(config)?
-        .ok_or_else(|| ConfigError::InvalidValue("the table [archive] is missing".to_owned()))?;
-    archive.write_marker().map_err(CreateError::Archive)
+    open_configured_archive(config)?.renew_marker().map_err(CreateError::Archive)
+}
+
+fn open_configured_archive(config: &Config) -> Result<Arc<SegmentObjects>, ConfigError> {
+    SegmentObjects::open_archive(config)?
+        .ok_or_else(|| ConfigError::InvalidValue("the table [archive] is missing".to_owned()))
 }
 
 /// Like [`create_cluster`], but calls `prepare` before the configuration file is written. It may change

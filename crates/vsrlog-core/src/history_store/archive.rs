@@ -43,6 +43,14 @@ pub trait Archive: Send + Sync {
         Ok(())
     }
 
+    /// Returns the id in the marker as it was last read, without I/O. Another id stands for other content.
+    fn find_marker_id(&self) -> Option<u64> {
+        None
+    }
+
+    /// Reads the marker for [`Archive::find_marker_id`], unless the last read was recent. A failure changes nothing.
+    fn poll_marker(&self) {}
+
     /// Writes the marker into a store from which the caller has just read an object of the cluster.
     fn create_marker(&self) -> Result<(), ArchiveError> {
         Ok(())

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use super::archive::{Archive, ArchiveError};
 use super::block_range::BlockRange;
-use super::inventory::SegmentInventory;
+use super::inventory::{ArchiveInventory, Position, SegmentInventory};
 use super::segment::SegmentId;
 use super::segment_table::SegmentEntry;
 use super::store::SharedState;
@@ -36,10 +36,29 @@ impl SharedState {
             self.verified_numbers.insert(number..number + 1);
         }
     }
+
+    /// Discards what is known of the archive, as a start does after a move, because the store with `marker_id` has
+    /// replaced it at the same location.
+    fn reset_archive(&mut self, marker_id: u64) {
+        let previous = self.inventory.archive;
+        self.inventory.archive = ArchiveInventory {
+            fingerprint: previous.fingerprint,
+            local_fingerprint: previous.local_fingerprint,
+            marker_id,
+            unverified_end: previous.get_freed_end(),
+            ..Default::default()
+        };
+        self.generation += 1;
+        (self.verified_end, self.verified_end_number) = (Position::default(), 0);
+        self.verified_numbers.clear();
+        self.uploaded_numbers.clear();
+        self.damaged_in_archive.clear();
+        self.release_files(0..u64::MAX);
+    }
 }
 
 fn compute_tag(state: &SharedState, id: SegmentId) -> u64 {
-    state.inventory.archive.fingerprint ^ id.get_lineage().hash
+    state.inventory.archive.fingerprint ^ state.inventory.archive.marker_id ^ id.get_lineage().hash
 }
 
 pub(super) fn record_archived(state: &mut SharedState, entry: &SegmentEntry) {
@@ -56,9 +75,10 @@ pub(super) fn record_archived(state: &mut SharedState, entry: &SegmentEntry) {
 }
 
 impl HistoryWorker {
-    pub(super) const ARCHIVE_TASKS: [Task; 11] = [
+    pub(super) const ARCHIVE_TASKS: [Task; 12] = [
         Self::adopt_archive_hint,
         Self::identify_archive,
+        Self::detect_replaced_archive,
         Self::delete_objects,
         Self::check_reported_object,
         Self::verify_evicted_segment,
@@ -111,6 +131,19 @@ impl HistoryWorker {
         }
         (self.has_seen_marker, step.has_reached_archive) = (true, true);
         Ok(StepOutcome::Idle)
+    }
+
+    /// A marker with another id shows that the store may lack any object that was verified before.
+    fn detect_replaced_archive(&mut self, _: &mut Step<'_>) -> TaskResult {
+        let marker_id = self.get_archive().find_marker_id();
+        let state = &mut *self.store.lock_state();
+        let Some(marker_id) = marker_id.filter(|&id| id != state.inventory.archive.marker_id)
+        else {
+            return Ok(StepOutcome::Idle);
+        };
+        state.reset_archive(marker_id);
+        self.checked_damage_end = 0;
+        Ok(StepOutcome::Progressed)
     }
 
     /// Returns whether the store is found to have the first block of the first retained segment, or of the last
@@ -293,10 +326,13 @@ impl HistoryWorker {
     }
 
     /// Ends the report of an error whose request no task repeats, such as an upload by a former primary.
+    /// Also polls the marker, because an idle replica makes no other request that reveals a replaced store.
     fn probe_archive(&mut self, step: &mut Step<'_>) -> TaskResult {
         if step.command.has_archive_error && self.failed_task_indexes.is_empty() {
             self.get_archive().check_marker()?;
             step.has_reached_archive = true;
+        } else if self.failed_task_indexes.is_empty() {
+            self.get_archive().poll_marker();
         }
         Ok(StepOutcome::Idle)
     }

@@ -55,6 +55,9 @@ pub(super) struct ArchiveInventory {
     /// The hash of the archive's local address, or zero if the file predates this field.
     #[serde(skip)]
     pub(super) local_fingerprint: u64,
+    /// The id in the marker of the store that the other fields describe. It is zero for an empty marker.
+    #[serde(skip)]
+    pub(super) marker_id: u64,
     /// Some replica has read the segments before this position back from the archive.
     pub(super) archived_end: Position,
     /// Identifies the archive, and the history up to `archived_end`.
@@ -154,6 +157,7 @@ impl SegmentInventory {
             false,
             self.archive.unverified_end,
             self.adopted_stamp,
+            self.archive.marker_id,
         );
         let bytes = postcard::to_stdvec(&(sequence, self, local, lost, suffix))
             .expect("integers are encodable");
@@ -172,10 +176,15 @@ impl SegmentInventory {
                 Vec<Range<u64>>,
                 _,
             ) = postcard::from_bytes(decode_block(FILE_ID, 0, block)?).ok()?;
-            let suffix: (u64, bool, u64, u64) = suffix;
+            let suffix: (u64, bool, u64, u64, u64) = suffix;
             let archive = &mut inventory.archive;
-            (archive.local_fingerprint, _, archive.unverified_end, inventory.adopted_stamp) =
-                suffix;
+            (
+                archive.local_fingerprint,
+                _,
+                archive.unverified_end,
+                inventory.adopted_stamp,
+                archive.marker_id,
+            ) = suffix;
             let (local, lost) = (local.into_iter().collect(), lost.into_iter().collect());
             Some((sequence, Self { local, lost, ..inventory }))
         };

@@ -60,6 +60,7 @@ impl HistoryWorker {
             let archive = ArchiveInventory {
                 fingerprint: archive.fingerprint,
                 local_fingerprint: archive.local_fingerprint,
+                marker_id: archive.marker_id,
                 ..Default::default()
             };
             *state = SharedState {

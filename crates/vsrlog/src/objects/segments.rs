@@ -5,7 +5,8 @@
 //! deletes, whatever the length of the history.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use vsrlog_core::checkpoint::block::{BLOCK_SIZE, decode_block};
@@ -16,8 +17,29 @@ use crate::{Config, ConfigError};
 
 /// The number of digits of a segment's number that each level of a name has.
 const LEVEL_DIGIT_COUNTS: [usize; 3] = [6, 3, 3];
-/// The empty object below an archive's prefix that shows that the store is the right one.
+/// The object below an archive's prefix that shows that the store is the right one. It is empty if it was written
+/// with the cluster. A later one has a random id in hexadecimal, by which the replicas detect a replaced store.
 const MARKER_NAME: &str = "marker";
+/// An idle replica reads the marker at this interval.
+const MARKER_POLL_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The result of the reads of the marker.
+#[derive(Default)]
+struct MarkerState {
+    /// The id at the last read that found the marker.
+    id: Option<u64>,
+    /// The end of the last read, whatever its result.
+    read_at: Option<Instant>,
+}
+
+fn generate_marker_content() -> Bytes {
+    format!("{:016x}\n", rand::random::<u64>() | 1).into()
+}
+
+/// Returns zero if `content` has no id.
+fn parse_marker_id(content: &[u8]) -> u64 {
+    u64::from_str_radix(String::from_utf8_lossy(content).trim(), 16).unwrap_or(0)
+}
 
 #[derive(Clone)]
 pub(crate) struct SegmentObjects {
@@ -25,6 +47,7 @@ pub(crate) struct SegmentObjects {
     prefix: String,
     /// It is set once this process has restricted the directory `prefix`, which release 0.2.0 left open to all users.
     is_restricted: OnceLock<()>,
+    marker_state: Arc<Mutex<MarkerState>>,
 }
 
 impl SegmentObjects {
@@ -33,6 +56,7 @@ impl SegmentObjects {
             storage: Arc::clone(storage),
             prefix: prefix.to_string(),
             is_restricted: OnceLock::new(),
+            marker_state: Arc::default(),
         }
     }
 
@@ -61,7 +85,16 @@ impl SegmentObjects {
     }
 
     pub(crate) fn has_marker(&self) -> Result<bool, ObjectError> {
-        Ok(self.storage.read_object(&self.get_marker_name())?.is_some())
+        let result = self.storage.read_object(&self.get_marker_name());
+        let state = &mut *self.lock_marker_state();
+        state.read_at = Some(Instant::now());
+        let id = result?.map(|content| parse_marker_id(&content));
+        state.id = id.or(state.id);
+        Ok(id.is_some())
+    }
+
+    fn lock_marker_state(&self) -> MutexGuard<'_, MarkerState> {
+        self.marker_state.lock().expect("no holder panics")
     }
 
     /// Fails unless the store has this cluster's marker.
@@ -72,26 +105,37 @@ impl SegmentObjects {
         self.has_marker()?.then_some(()).ok_or_else(create_error)
     }
 
-    /// Writes the marker. An existing directory keeps its owner and its group, on which the replicas may depend.
+    /// Writes the marker of a new cluster.
     pub(crate) fn write_marker(&self) -> Result<(), ObjectError> {
-        match self.storage.has_prefix_directory(&self.prefix)? {
-            true => {
-                self.write_private_marker()?;
-                self.storage.allow_reads(&self.get_marker_name())
-            }
-            false => self.write_marker_like("."),
+        self.write_marker_content(Bytes::new())
+    }
+
+    /// Writes the marker of an existing cluster. Unless the store has a readable one, it gets a new id, which makes
+    /// the replicas verify every object.
+    pub(crate) fn renew_marker(&self) -> Result<(), ObjectError> {
+        let content = self.storage.read_object(&self.get_marker_name()).ok().flatten();
+        self.write_marker_content(content.unwrap_or_else(generate_marker_content))
+    }
+
+    /// An existing directory keeps its owner and its group, on which the replicas may depend.
+    fn write_marker_content(&self, content: Bytes) -> Result<(), ObjectError> {
+        let has_directory = self.storage.has_prefix_directory(&self.prefix)?;
+        self.write_private_marker(content)?;
+        match has_directory {
+            true => self.storage.allow_reads(&self.get_marker_name()),
+            false => self.storage.assign_owner(&self.prefix, "."),
         }
     }
 
-    /// Writes the marker, and gives the objects the owner of those below `template_prefix`.
+    /// Writes the marker of a new cluster, and gives the objects the owner of those below `template_prefix`.
     pub(crate) fn write_marker_like(&self, template_prefix: &str) -> Result<(), ObjectError> {
-        self.write_private_marker()?;
+        self.write_private_marker(Bytes::new())?;
         self.storage.assign_owner(&self.prefix, template_prefix)
     }
 
-    fn write_private_marker(&self) -> Result<(), ObjectError> {
+    fn write_private_marker(&self, content: Bytes) -> Result<(), ObjectError> {
         self.storage.sync_root_ancestors()?;
-        self.storage.write_object(&self.get_marker_name(), Bytes::new())?;
+        self.storage.write_object(&self.get_marker_name(), content)?;
         self.storage.restrict_prefix(&self.prefix)
     }
 
@@ -206,9 +250,27 @@ impl Archive for SegmentObjects {
         Ok(())
     }
 
+    fn find_marker_id(&self) -> Option<u64> {
+        self.lock_marker_state().id
+    }
+
+    fn poll_marker(&self) {
+        let read_at = self.lock_marker_state().read_at;
+        if read_at.is_none_or(|time| time.elapsed() >= MARKER_POLL_INTERVAL) {
+            // The requests that need the archive report its errors.
+            let _ = self.has_marker();
+        }
+    }
+
     fn create_marker(&self) -> Result<(), ArchiveError> {
+        // The caller's read of the marker may have failed although it exists.
+        if self.has_marker().unwrap_or(false) {
+            return self.check_marker();
+        }
+        let (name, content) = (self.get_marker_name(), generate_marker_content());
         // This fails if the directory has been unmounted since the caller's read.
-        Ok(self.storage.write_below_prefix(&self.prefix, &self.get_marker_name(), Bytes::new())?)
+        self.storage.write_below_prefix(&self.prefix, &name, content)?;
+        self.check_marker()
     }
 
     fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {

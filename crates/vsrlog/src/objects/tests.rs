@@ -25,6 +25,26 @@ fn other_users_cannot_enter_a_new_or_existing_archive() {
 }
 
 #[test]
+fn marker_id_changes_only_if_the_marker_was_missing() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = SegmentObjects::new(&Arc::new(open_directory(directory.path())), "cluster");
+    let renew_marker_id = || {
+        archive.renew_marker().unwrap();
+        archive.check_marker().unwrap();
+        archive.find_marker_id().unwrap()
+    };
+    archive.write_marker().unwrap();
+    let mut previous_id = 0;
+    for _ in 0..2 {
+        assert_eq!(renew_marker_id(), previous_id);
+        std::fs::remove_file(directory.path().join("cluster/marker")).unwrap();
+        let marker_id = renew_marker_id();
+        assert_ne!(marker_id, previous_id);
+        previous_id = marker_id;
+    }
+}
+
+#[test]
 fn other_users_cannot_enter_an_archive_that_has_no_marker_yet() {
     use std::os::unix::fs::PermissionsExt;
     let directory = tempfile::tempdir().unwrap();
