@@ -369,6 +369,7 @@ impl Backup<'_> {
             catalog.log_ranges.append(&mut previous_suffix);
         }
         let previous_head = catalog.find_head();
+        self.check_common_history(&mut log, &catalog, checkpoint.head, end_op)?;
         // An earlier source may have had another state at this op, and have been outvoted or superseded since.
         catalog.checkpoints.pop_if(|last| last.head == checkpoint.head);
         if catalog.checkpoints.last().is_none_or(|last| last.head.op < checkpoint.head.op) {

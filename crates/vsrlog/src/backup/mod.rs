@@ -15,6 +15,7 @@ mod contents;
 mod copy;
 mod earlier_log;
 mod executables;
+mod history_check;
 mod initial_state;
 mod layout;
 mod merged_log;
@@ -145,6 +146,12 @@ pub enum BackupError {
          {first_op}-{last_op}"
     )]
     UnconfirmedOpsOmitted { first_op: OpNumber, last_op: OpNumber },
+    #[error(
+        "op {op} in {} differs from that op in the backups, as after a rollback of all disks, so the backups lack \
+         the cluster's latest requests; keep them, and back up to a new location",
+        data_directory.display()
+    )]
+    ConflictingHistory { data_directory: PathBuf, op: OpNumber },
     #[error("op {0} does not continue the log before it")]
     BrokenChain(OpNumber),
     #[error(

@@ -1,0 +1,6 @@
+"""Like `backup_omits_requests_after_rollback.py`, but the backups have no entry at the last op of the replica."""
+
+from rolled_back_source import check_backup_after_rollback
+from support import run_script
+
+run_script(lambda directory: check_backup_after_rollback(directory, has_gap=True))
