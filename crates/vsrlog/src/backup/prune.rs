@@ -13,6 +13,7 @@ use super::copy::encode_entry;
 use super::parallel::run_in_parallel;
 use super::verify::ContentCheck;
 use super::{BackupError, Repository};
+use crate::objects::Location;
 
 /// Keeps the last `checkpoint_count` checkpoints of the repository at `location`, their history and the
 /// log after them, and deletes all other data. Returns what remains.
@@ -42,6 +43,7 @@ fn prune_repository(
     mut repository: Repository,
     checkpoint_count: NonZeroUsize,
 ) -> Result<Repository, BackupError> {
+    let stored = repository.reopen_for_reading()?;
     let has_required_log = repository.keep_checkpoints(checkpoint_count.get())?;
     let ContentCheck { ids: mut retained, damaged, first_segment_number, .. } =
         repository.check_contents(&BTreeSet::new())?;
@@ -54,7 +56,7 @@ fn prune_repository(
             // The store may be full until the older backups are deleted.
             Err(BackupError::Object(error)) => {
                 tracing::info!("{error}; repeating that after the deletion of the older backups");
-                delete_other_contents(&mut repository, &retained, first_segment_number)?;
+                delete_other_contents(&mut repository, &stored, &retained, first_segment_number)?;
                 trim_first_log_range(&repository)?
             }
             result => result?,
@@ -64,22 +66,49 @@ fn prune_repository(
         retained.insert(log_range.id);
         repository.catalog.log_ranges[0] = log_range;
     }
-    delete_other_contents(&mut repository, &retained, first_segment_number)?;
+    delete_other_contents(&mut repository, &stored, &retained, first_segment_number)?;
     Ok(Repository { lock: None, ..repository })
 }
 
 /// Saves the catalog, and then deletes the chunks that are not `retained` and the segments before
-/// `first_segment_number`.
+/// `first_segment_number`. `stored` has the catalog from before the prune.
 fn delete_other_contents(
     repository: &mut Repository,
+    stored: &Repository,
     retained: &BTreeSet<ChunkId>,
     first_segment_number: u64,
 ) -> Result<(), BackupError> {
     let generation = repository.contents.lock_generations().start_generation(retained);
-    repository.save_catalog()?;
+    let names: HashSet<_> = retained.iter().map(|&id| repository.contents.get_name(id)).collect();
+    match repository.save_catalog() {
+        // The chunks of a failed backup may have filled the volume. Only a directory has no delayed deletions, which
+        // could remove a chunk that a later backup writes in the same generation.
+        Err(BackupError::Object(error))
+            if matches!(repository.storage.get_location(), Location::Directory(_)) =>
+        {
+            tracing::info!("{error}; repeating that after the deletion of the unused chunks");
+            let ids = stored.check_contents(retained)?.ids;
+            let stored_names = ids.into_iter().map(|id| stored.contents.get_name(id));
+            delete_other_chunks(
+                repository,
+                &stored_names.chain(names.iter().cloned()).collect(),
+                generation,
+            )?;
+            repository.save_catalog()?;
+        }
+        result => result?,
+    }
+    delete_other_chunks(repository, &names, generation)?;
+    repository.contents.segments.delete_before(first_segment_number, &|| repository.confirm_lock())
+}
 
-    let Repository { storage, contents, .. } = &*repository;
-    let retained: HashSet<_> = retained.iter().map(|&id| contents.get_name(id)).collect();
+/// Deletes the staged files, and the chunks from before `generation` whose names are not `retained`.
+fn delete_other_chunks(
+    repository: &Repository,
+    retained: &HashSet<String>,
+    generation: u64,
+) -> Result<(), BackupError> {
+    let storage = &repository.storage;
     let prefixes = storage.list_children(CHUNK_PREFIX)?;
     run_in_parallel(prefixes.into_iter().map(Ok::<_, BackupError>), |prefix| {
         storage.delete_staged_files(&prefix, |_| true)?;
@@ -88,9 +117,7 @@ fn delete_other_contents(
         storage.delete_objects(&names, &|| repository.confirm_lock())?;
         Ok(storage.sync_deletions(&prefix)?)
     })?;
-    storage.sync_deletions(CHUNK_PREFIX)?;
-    contents.segments.delete_before(first_segment_number, &|| repository.confirm_lock())?;
-    Ok(())
+    Ok(storage.sync_deletions(CHUNK_PREFIX)?)
 }
 
 /// If the first log range has entries up to the first checkpoint, which may hold deleted history,

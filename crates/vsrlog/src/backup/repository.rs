@@ -222,10 +222,15 @@ impl Repository {
         Self::read_from(storage, Some(lock))
     }
 
+    /// Reads the stored catalog again, without a lock.
+    pub(super) fn reopen_for_reading(&self) -> Result<Self, BackupError> {
+        Self::read_from(Arc::clone(&self.storage), None)
+    }
+
     /// Returns the current repository if a prune has started since this one was opened. A reader has no
     /// lock, so that prune may have deleted what its catalog names.
     pub(super) fn reopen_if_pruned(&self) -> Result<Option<Self>, BackupError> {
-        let current = Self::read_from(Arc::clone(&self.storage), None)?;
+        let current = self.reopen_for_reading()?;
         let is_pruned = current.catalog.chunk_generations.is_after(&self.catalog.chunk_generations);
         Ok(is_pruned.then_some(current))
     }
