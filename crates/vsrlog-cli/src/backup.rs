@@ -134,11 +134,19 @@ pub(crate) fn run_restore<S: StateMachine>(arguments: &RestoreArguments) -> anyh
     let (locations, last_op) =
         (layout.to_locations(Some(repository.list_locations()?))?, to_op.map(OpNumber));
     let archive = archive.to_config()?.or(previous.archive).filter(|_| !no_archive);
+    let last_kept_op = repository.find_last_kept_op()?;
     let (config, head) =
         restore_backup_with_archive(&repository, last_op, directory, &locations, archive)
             .map_err(explain_lost_segment)?;
     let cluster_id = repository.get_cluster_id();
-    let (gaps, head) = (format_gaps(&repository.list_gaps()), format_head(&head));
+    let gaps = format_gaps(&repository.list_gaps());
+    let head = match last_kept_op.filter(|&op| op < head.op) {
+        Some(op) => format!(
+            "op {op}\nThe later entries, up to {}, are restored with new ops, because they were not known to be committed",
+            format_head(&head)
+        ),
+        None => format_head(&head),
+    };
     writeln!(std::io::stdout(), "{gaps}Restored cluster {cluster_id} up to {head}")?;
     print_new_cluster(directory, &config)
 }
@@ -267,6 +275,12 @@ fn format_ranges(repository: &Repository) -> String {
     }
     let (cluster_id, gaps) = (repository.get_cluster_id(), format_gaps(&repository.list_gaps()));
     let mut text = format!("Backups of cluster {cluster_id}\n{}{gaps}", format_table(&rows));
+    // The error of an unreadable checkpoint is reported below.
+    if let Ok(Some(op)) = repository.find_last_kept_op() {
+        text += &format!(
+            "A restore gives new ops to the entries after op {op}, which are not known to be committed\n"
+        );
+    }
     match repository.list_skipped_ops() {
         Ok(ranges) if ranges.is_empty() => {}
         Ok(ranges) => {

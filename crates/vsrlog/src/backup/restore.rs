@@ -15,7 +15,7 @@ use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
 use vsrlog_core::entry::{EntryKind, EntryRange, LogHead};
 use vsrlog_core::executor::Rebase;
 use vsrlog_core::history_store::{SegmentId, TieredStore};
-use vsrlog_core::op_gaps::OpGap;
+use vsrlog_core::op_gaps::{OpGap, OpGaps};
 use vsrlog_core::quorum::{MemberRole, Membership, MembershipRecord};
 use vsrlog_core::storage::{DurableState, StoredReplyMark, WriteCommand, WriteOperation};
 use vsrlog_core::types::{Epoch, OpNumber, ReplicaId, StateMachineName};
@@ -78,8 +78,7 @@ pub fn restore_backup_with_archive(
         return Err(BackupError::OpSkipped { op, restored_op, next_op });
     }
     let op = last_op.map_or(head_op, |op| gaps.to_stored_op(op));
-    let common_op = (repository.catalog.first_unconfirmed_op)
-        .map_or(op, |first| op.min(gaps.get_initial_head_op().max(first - 1)));
+    let common_op = repository.find_common_op(&gaps, op);
     // A replica rounds its retention up to whole segments, and also keeps that of its checkpoint.
     let retained_bytes = match crate::storage_options::create_storage_options(&previous.storage) {
         options if options.log_retention == 0 => 0,
@@ -173,6 +172,25 @@ pub fn restore_backup_with_archive(
         ranges: repository.list_ranges(),
     })??;
     Ok((config, gaps.to_original_head(head)))
+}
+
+impl Repository {
+    /// Returns the last op that a restore keeps, if later entries get new ops because they are not known to be committed.
+    pub fn find_last_kept_op(&self) -> Result<Option<OpNumber>, BackupError> {
+        if self.catalog.first_unconfirmed_op.is_none() {
+            return Ok(None);
+        }
+        let gaps = self.load_op_gaps()?;
+        let head_op = self.catalog.find_head().unwrap_or_default().op;
+        let common_op = self.find_common_op(&gaps, head_op);
+        Ok((common_op < head_op).then(|| gaps.to_original_op(common_op)))
+    }
+
+    /// Returns the last op that keeps its number in a restore up to `last_op`. Both are stored ops.
+    fn find_common_op(&self, gaps: &OpGaps, last_op: OpNumber) -> OpNumber {
+        (self.catalog.first_unconfirmed_op)
+            .map_or(last_op, |first| last_op.min(gaps.get_initial_head_op().max(first - 1)))
+    }
 }
 
 /// Returns the op after which `repository` has an intact log up to `checkpoint`. It goes back only
