@@ -151,7 +151,8 @@ fn format_report(source_directories: &Survivors) -> String {
     let loss = if source_directories.may_lose_requests() {
         format!(
             "Fewer than {required_count} directories of voters are complete, so acknowledged requests may be \
-             lost: any after {head}, and any that a later view put in place of this log's last entries."
+             lost: any after {head}, and any that a later view put in place of this log's last entries. \
+             The entries that are not known to be committed get new ops, so the last kept op may be lower."
         )
     } else {
         "No acknowledged request is lost, unless a directory is an old copy.".to_owned()
