@@ -592,3 +592,10 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | core4-3 | loss | `backup_of_upgraded_replica_credits_old_executable` | [Partly fixed](bugs/core4-3-backup-credits-previous-executable.md) |
 | clients5-1 | wrong | `resumed_export_skips_rest_of_op` | [Fixed](bugs/clients5-1-resumed-export-skips-rest-of-op.md) |
 | clients5-2 | wrong | `go_writer_continues_after_ended_context` | [Fixed](bugs/clients5-2-go-writer-continues-after-ended-context.md) |
+| operator4-1 | loss | `emptied_archive_counts_as_copy` | [Fixed](bugs/operator4-1-emptied-archive-counts-as-copy.md) |
+| operator4-1b | wrong | `emptied_archive_is_not_refilled` | [Fixed](bugs/operator4-1-emptied-archive-counts-as-copy.md) |
+| operator4-2 | wrong | `restore_reports_op_that_it_renumbers` | [Fixed](bugs/operator4-2-restore-reports-skipped-op.md) |
+| operator4-3 | loss | `backup_omits_requests_after_rollback` | [Fixed](bugs/operator4-3-backup-omits-requests-after-rollback.md) |
+| operator4-3b | loss | `backup_with_gap_omits_requests_after_rollback` | [Fixed](bugs/operator4-3-backup-omits-requests-after-rollback.md) |
+| operator4-3c | loss | `offline_backup_omits_requests_after_rollback` | [Open](bugs/operator4-3-backup-omits-requests-after-rollback.md) |
+| operator4-4 | other | `full_backup_volume_cannot_be_pruned` | [Fixed](bugs/operator4-4-full-backup-volume-cannot-be-pruned.md) |
