@@ -44,6 +44,8 @@ pub enum BootLog {
     HasRequests = 1,
     /// The replica has acknowledged no such request before.
     HasNoRequests = 2,
+    /// It had such a request, and the stored checksum of the replies shows that the request was committed.
+    HasExecutedRequests = 3,
 }
 
 /// What a replica's directory records about the executable that checks its replay.

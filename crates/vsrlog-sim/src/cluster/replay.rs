@@ -11,7 +11,7 @@ use crate::network::Node;
 use crate::state_machine::{ChangedLogic, HashChain};
 
 /// The checksum of every binary with changed logic.
-const CHANGED_EXECUTABLE_ID: u64 = u64::MAX;
+const CHANGED_EXECUTABLE_ID: u64 = u64::MAX - 1;
 
 impl Host {
     pub(super) fn configure_executable(

@@ -1,5 +1,7 @@
 //! The evidence with which a restarted replica answers: stored confirmations, and the executables of the voters.
 
+use std::time::Duration;
+
 use vsrlog_core::message::RecoveryState;
 use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::{OpNumber, ReplicaId};
@@ -438,6 +440,75 @@ fn executable_of_most_voters_does_not_accept_the_requests_after_their_rollback()
         restart_with_executable(&mut cluster, &[A, C], UPGRADED_EXECUTABLE_ID);
         assert_none_is_ready(&mut cluster, &[A, C]);
     }
+}
+
+#[test]
+fn voter_that_acknowledged_for_another_executable_does_not_count_as_unchanged() {
+    let (mut cluster, client) = start_with_large_state(3);
+    upgrade_in_turn(&mut cluster, client, &[A], UPGRADED_EXECUTABLE_ID);
+    cluster.kill_replica(B);
+    cluster.stall_stage(C, Stage::Checkpoint);
+    restart_with_executable(&mut cluster, &[C], UPGRADED_EXECUTABLE_ID);
+    cluster.commit_request(client);
+    assert!(!is_ready(&cluster, C), "{cluster}");
+    [A, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+    cluster.resume_stage(C, Stage::Checkpoint);
+    cluster.run_for(SECOND);
+
+    restart_with_executable(&mut cluster, &[A, B, C], 1);
+    assert_none_is_ready(&mut cluster, &[A, B, C]);
+}
+
+/// A and B commit a request and crash after `crash_delay`. The disk of B loses it, and all start a changed executable.
+fn start_after_rollback_of_request(crash_delay: Duration) -> (Cluster, ClientId) {
+    let history = Some(HistoryOptions::default());
+    let (mut cluster, client) = start_with_options(ClusterOptions { history, ..create_options(3) });
+    cluster.run_for(2 * SECOND);
+    let image = cluster.get_disk(B).copy_image();
+    cluster.kill_replica(C);
+    cluster.commit_request(client);
+    cluster.run_for(crash_delay);
+    [A, B].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    cluster.restore_disk(B, &image);
+    cluster.run_for(SECOND);
+
+    for replica in [A, B, C] {
+        cluster.set_executable_id(replica, UPGRADED_EXECUTABLE_ID);
+        cluster.restart_replica(replica);
+    }
+    (cluster, client)
+}
+
+#[test]
+#[should_panic(expected = "the changed executable answers")]
+fn rolled_back_disk_does_not_hide_a_request_without_a_stored_checksum() {
+    let (mut cluster, _) = start_after_rollback_of_request(Duration::ZERO);
+    let has_answered = cluster.run_until(30 * SECOND, |cluster| is_ready(cluster, A));
+    assert!(!has_answered, "the changed executable answers");
+}
+
+#[test]
+fn rolled_back_disk_does_not_hide_that_a_request_was_executed() {
+    let (mut cluster, client) = start_after_rollback_of_request(2 * SECOND);
+    assert_none_is_ready(&mut cluster, &[A, B, C]);
+
+    restart_with_executable(&mut cluster, &[A, B, C], 1);
+    assert_replicas_respond(&mut cluster, client, &[A, B, C]);
+}
+
+#[test]
+fn unchanged_replica_does_not_answer_before_the_later_checkpoint_of_its_peers_is_compared() {
+    let (mut cluster, client) = start_with_large_state(3);
+    cluster.kill_replica(C);
+    cluster.commit_request(client);
+    shut_down_replicas(&mut cluster, &[A, B]);
+    cluster.run_for(SECOND);
+
+    cluster.stall_stage(C, Stage::Checkpoint);
+    restart_replicas(&mut cluster, &[A, B, C], None);
+    assert!(!cluster.run_until(3 * SECOND, |cluster| is_ready(cluster, C)), "{cluster}");
+    cluster.resume_stage(C, Stage::Checkpoint);
+    assert_replicas_respond(&mut cluster, client, &[A, B, C]);
 }
 
 #[test]

@@ -250,8 +250,8 @@ impl ReplayCheck {
         self.consent.find_contested_executable()
     }
 
-    pub(super) fn find_erased_record(&self) -> Option<ExecutableRecord> {
-        self.consent.find_erased_record().filter(|_| !self.is_finished())
+    pub(super) fn derive_record(&self, stored: ExecutableRecord) -> ExecutableRecord {
+        if self.is_finished() { stored } else { self.consent.derive_record(stored) }
     }
 
     pub(super) fn describe_recorded_executable(&self) -> u32 {

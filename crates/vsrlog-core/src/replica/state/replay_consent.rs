@@ -10,7 +10,8 @@
 //! erased replica stores which executable the voters record.
 //!
 //! An orderly shutdown can leave requests after its checkpoint, but only in too few logs to have been committed. They
-//! have no earlier results. The replicas recognize them by reporting what their logs held at the boot.
+//! have no earlier results. The replicas recognize them by reporting what their logs held at the boot. A rolled-back
+//! disk omits a request from its report, so a stored checksum of the replies overrides those reports.
 
 use crate::config::ProtocolConfig;
 use crate::message::{BootLog, ExecutableState, Heartbeat, ReplayStage};
@@ -40,6 +41,10 @@ pub(super) struct ReplayConsent {
     contested_executable: Option<u32>,
     /// See [`ExecutableRecord::get_low_bits`].
     recorded_executable: u32,
+    /// Whether this changed executable may have acknowledged requests for a voter that does not run the recorded one.
+    is_record_outdated: bool,
+    /// The op of the boot's checkpoint, if the stored checksum of the replies covers a request after it.
+    executed_after_op: Option<OpNumber>,
     /// The last op that this replica can have acknowledged before this boot.
     boot_head_op: OpNumber,
     /// The last replayed request up to `boot_head_op`.
@@ -91,6 +96,9 @@ impl ReplayConsent {
                 true => stored.get_executable().get_low_bits(),
                 false => 0,
             },
+            executed_after_op: (stored.durable_state.reply_mark)
+                .continues_checkpoint(&stored.checkpoint)
+                .then_some(stored.checkpoint.head.op),
             boot_head_op: if has_lost_data { OpNumber(u64::MAX) } else { stored.head.op },
             ..Self::default()
         }
@@ -112,9 +120,15 @@ impl ReplayConsent {
         self.contested_executable
     }
 
-    /// Returns the record to store while an erased directory has not finished its check.
-    pub(super) fn find_erased_record(&self) -> Option<ExecutableRecord> {
-        self.is_erased().then(|| ExecutableRecord::create_erased(self.recorded_executable))
+    /// Returns the record that replaces `stored` while the check has not finished.
+    pub(super) fn derive_record(&self, stored: ExecutableRecord) -> ExecutableRecord {
+        if self.is_erased() {
+            ExecutableRecord::create_erased(self.recorded_executable)
+        } else if self.is_record_outdated {
+            ExecutableRecord { id: ExecutableRecord::UNKNOWN_ID, ..stored }
+        } else {
+            stored
+        }
     }
 
     /// Returns the recorded executable for a heartbeat. The consent overrides it.
@@ -161,7 +175,12 @@ impl ReplayConsent {
             let is_contested = !self.is_majority_executable(context)
                 && self.other_members.iter().any(|id| voters.contains(id));
             self.contested_executable = is_contested.then_some(low_bits);
-        } else if voters.contains(sender) && !self.has_changed_executable() {
+        } else if self.has_changed_executable() {
+            self.is_record_outdated |= voters.contains(sender)
+                && heartbeat.replay.stage == ReplayStage::Finished
+                && ![0, self.recorded_executable]
+                    .contains(&heartbeat.verdict.get_running_executable());
+        } else if voters.contains(sender) {
             // Only the sender's record counts. An executable that has finished no replay has answered nothing.
             let records_other = match heartbeat.replay.executable {
                 ExecutableState::Unchanged | ExecutableState::Majority => is_other,
@@ -205,7 +224,9 @@ impl ReplayConsent {
     }
 
     pub(super) fn describe_boot_log(&self, progress: ReplayProgress) -> BootLog {
-        if self.last_held_op > progress.saved_op {
+        if self.executed_after_op == Some(progress.saved_op) {
+            BootLog::HasExecutedRequests
+        } else if self.last_held_op > progress.saved_op {
             BootLog::HasRequests
         } else if progress.is_complete() || progress.sent_op >= self.boot_head_op {
             BootLog::HasNoRequests
@@ -262,12 +283,12 @@ impl ReplayConsent {
             inputs.recent_heartbeats.iter().any(|heartbeat| heartbeat.replay.has_divergence);
         let has_no_requests =
             progress.last_request_op <= progress.saved_op && inputs.written.is_some();
-        if is_trusted
-            || has_dispute
-            || self.is_accepted
-            || has_no_requests
-            || !self.has_quorum_with(progress, context, |log| log != BootLog::HasNoRequests)
-        {
+        let may_have_committed = self
+            .has_quorum_with(progress, context, |log| log != BootLog::HasNoRequests)
+            || self
+                .iter_boot_logs(progress, context)
+                .any(|(_, log)| log == BootLog::HasExecutedRequests);
+        if is_trusted || has_dispute || self.is_accepted || has_no_requests || !may_have_committed {
             return acceptance;
         }
         let may_report_digest = |heartbeat: &&Heartbeat| {
@@ -282,8 +303,9 @@ impl ReplayConsent {
                     && !may_peer_accept
                     && !finished_peers.any(may_report_digest)
                     && progress.last_request_op > progress.saved_op
-                    && self
-                        .has_quorum_with(progress, context, |log| log == BootLog::HasRequests) =>
+                    && self.has_quorum_with(progress, context, |log| {
+                        matches!(log, BootLog::HasRequests | BootLog::HasExecutedRequests)
+                    }) =>
             {
                 let last_op = joined_op.max(progress.last_request_op);
                 ReplayDecision::Stop(FatalError::UncheckedReplay { last_op })
@@ -302,23 +324,31 @@ impl ReplayConsent {
             .any(|low_bits| ![0, context.config.executable_id as u32].contains(&low_bits))
     }
 
-    /// Returns whether the logs of a replication quorum satisfy `predicate`. A report counts only if it concerns the
-    /// requests after the same checkpoint.
+    /// Returns whether the logs of a replication quorum satisfy `predicate`.
     fn has_quorum_with(
         &self,
         progress: ReplayProgress,
         context: &StepContext,
         predicate: impl Fn(BootLog) -> bool,
     ) -> bool {
-        let peer_logs = context.iter_other_replicas().map(|id| {
+        let logs = self.iter_boot_logs(progress, context);
+        let membership = context.consensus.get_membership();
+        membership.find_replicated_value(logs.map(|(id, log)| (id, predicate(log))))
+    }
+
+    /// Iterates over each member's report. It counts only if it concerns the requests after the same checkpoint.
+    fn iter_boot_logs(
+        &self,
+        progress: ReplayProgress,
+        context: &StepContext,
+    ) -> impl Iterator<Item = (ReplicaId, BootLog)> {
+        let peer_logs = context.iter_other_replicas().map(move |id| {
             let report = context.peers.iter_last_heartbeats().find(|&(sender, heartbeat)| {
                 sender == id && heartbeat.checkpoint.head.op == progress.saved_op
             });
             (id, report.map_or(BootLog::Unknown, |(_, heartbeat)| heartbeat.replay.boot_log))
         });
-        let logs = peer_logs.chain([(context.id, self.describe_boot_log(progress))]);
-        let membership = context.consensus.get_membership();
-        membership.find_replicated_value(logs.map(|(id, log)| (id, predicate(log))))
+        peer_logs.chain([(context.id, self.describe_boot_log(progress))])
     }
 }
 

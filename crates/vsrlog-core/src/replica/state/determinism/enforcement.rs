@@ -77,7 +77,7 @@ impl StateManager {
         );
     }
 
-    /// Returns whether the verdict or the record of an erased directory has changed, so that the superblock must be saved.
+    /// Returns whether the verdict or the record of the executable has changed, so that the superblock must be saved.
     pub(in crate::replica) fn poll_verdict_change(&mut self) -> bool {
         let has_changed = self.determinism.poll_unsaved_change();
         // The next boot must compute the replies of the majority, and not those of this one.
@@ -85,7 +85,7 @@ impl StateManager {
             self.reply_marks.stored = Default::default();
         }
         let stored = self.reply_marks.executable;
-        self.reply_marks.executable = self.replay_check.find_erased_record().unwrap_or(stored);
+        self.reply_marks.executable = self.replay_check.derive_record(stored);
         has_changed || self.reply_marks.executable != stored
     }
 
