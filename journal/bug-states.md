@@ -589,6 +589,9 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | core4-1 | hang | `removal_never_finishes_under_load` | [Fixed](bugs/core4-1-removal-never-finishes-under-load.md) |
 | core4-2 | loss | `backup_of_replacement_omits_executable` | [Fixed](bugs/core4-2-backup-of-replacement-omits-executable.md) |
 | core4-2b | hang | `backup_of_replacement_needs_consent` | [Open](bugs/core4-2-backup-of-replacement-omits-executable.md) |
+| core4-4 | loss | `downgrade_after_crash_rewrites_state` | [Fixed](bugs/core4-4-undone-upgrade-rewrites-state.md) |
+| core4-6 | loss | `old_disk_waives_consent_for_replay` | [Partly fixed](bugs/core4-6-old-disk-waives-consent.md) |
+| core4-8 | loss | `old_disk_lets_previous_executable_replay` | [Open](bugs/core4-6-old-disk-waives-consent.md) |
 | core4-3 | loss | `backup_of_upgraded_replica_credits_old_executable` | [Partly fixed](bugs/core4-3-backup-credits-previous-executable.md) |
 | clients5-1 | wrong | `resumed_export_skips_rest_of_op` | [Fixed](bugs/clients5-1-resumed-export-skips-rest-of-op.md) |
 | clients5-2 | wrong | `go_writer_continues_after_ended_context` | [Fixed](bugs/clients5-2-go-writer-continues-after-ended-context.md) |
