@@ -86,7 +86,13 @@ impl ClientArguments {
         Duration::from_millis(self.timeout_ms.into())
     }
 
-    pub(crate) fn run_with_config<T>(
+    /// Reads and validates the configuration file. It may be a pipe, so a command must do that only once.
+    pub fn load_config(&self) -> anyhow::Result<Config> {
+        self.config.load_config()
+    }
+
+    /// Like [`Self::run_with_client`], with a `config` that is already loaded.
+    pub fn run_with_config<T>(
         &self,
         config: &Config,
         action: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,

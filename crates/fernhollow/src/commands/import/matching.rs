@@ -165,12 +165,14 @@ fn check_removed_rows(
             != previous.ignored_checksum
     });
     // A correction can also have made an unpaid row equal to a paid one. The declines of release 0.2.0 include rows
-    // that were corrected and paid since, so they do not show that.
-    let may_hide_row = has_unsent_rows || previous.is_some();
+    // that were corrected and paid since, so they do not show that. A row with a paid unique reference is never due.
+    let may_hide_row = |row: &Transfer| {
+        has_unsent_rows || previous.is_some() && row.flags & Transfer::UNIQUE_REFERENCE == 0
+    };
     let ambiguous_row = iter_rows(RowState::Paid).find(|row| {
         let equals_removed_row = removed_counts.get(&row.item.id).is_some_and(|&count| count > 0);
         equals_removed_row && has_other_ignored_cells
-            || (equals_removed_row || may_hide_row) && may_be_remainder
+            || (equals_removed_row || may_hide_row(&row.item)) && may_be_remainder
     });
     ambiguous_row.map_or(Ok(()), |row| Err(ChangedFile::AmbiguousRow { line: row.line }))
 }

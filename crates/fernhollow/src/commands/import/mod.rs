@@ -16,7 +16,7 @@ mod values;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use fernhollow::{Account, Transfer};
+use fernhollow::{Account, LedgerClient, Transfer};
 use foldhash::HashMap;
 use vsrlog_cli::ClientArguments;
 use zerocopy::IntoBytes;
@@ -131,16 +131,19 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
     };
     let TransferArguments { file: FileArguments { client, format, .. }, name, .. } = &arguments;
     // This precedes the read of the file, so an attempt that it does not count may have a newer version of that file.
-    let count_result = run_with_ledger(client, async |client| {
-        Markers { client: &client, name }.count_attempts().await
+    let count_result = client.load_config().and_then(|config| {
+        let attempt_count = client.run_with_config(&config, async |client| {
+            Markers { client: &LedgerClient::new(client.clone()), name }.count_attempts().await
+        })?;
+        Ok((config, attempt_count))
     });
     let file = match against_id {
         Some(id) => ImportFile::new(ImportKind::Balances, read_balances(&arguments, id)?),
         None => ImportFile::new(ImportKind::Transfers, read_transfers(&arguments)?),
     };
-    let result = count_result.and_then(|attempt_count| {
-        run_with_ledger(client, async |client| {
-            let markers = Markers { client: &client, name };
+    let result = count_result.and_then(|(config, attempt_count)| {
+        client.run_with_config(&config, async |client| {
+            let markers = Markers { client: &LedgerClient::new(client.clone()), name };
             import_transfers(markers, &file, attempt_count, &mut report).await
         })
     });
