@@ -208,6 +208,13 @@ These repairs outdate the rows above that name the same check.
 | `clients-3`, `break-time-5` | The first checks why a replica stopped. The second checks the exit codes and all three limits. |
 | `datapath-1` | `datapath-1c` requires a third of the rate at 3 Mbit/s, and tolerates only the known failure of up to two consumers. |
 | `recovery-2` | Both replicas have the low rates again, and the command may take 600 s. The release with the original bug cannot run this script, because its `member replace` does not wait for the history. |
+| `caveats-5` (`68f8806b`) | It selected `Exact`, and so passed without the fix. It now also compiles the original snapshot, and fails if that succeeds, as it does with the bound of `write_value` removed. |
+| `replies_without_a_majority_*` (`9917c117`) | It had accepted a reply after `keep_state`, and used another session afterwards. It has its original assertions again. A lock delays two replicas' checksums until the reply has arrived, which removes the race. It passed 40 of 40 runs under load. |
+| `unchanged_executable_needs_no_consent_after_every_disk_is_erased` (`0437f644`) | Its replacement erased the disks under another executable. The original is back in `hazards/replaced_disks.rs`, and fails with `is_only_executable` disabled. |
+| The fix of break3-replay-3 had no test | The reproduction `break3-replay-3` fails in both commands without it. |
+| The pending timer of break3-disks-1 had no test | `pending_timer_keeps_the_time_with_full_disks_from_counting_in_any_state_machine` fails without that condition. |
+| The remainder of stress-2 had no test | `closing_of_holds_does_not_enlarge_the_state` is expected to fail. |
+| `import_files.rs` | It has the case `1234,5600` again. |
 
 These checks are unchanged:
 
