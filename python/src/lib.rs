@@ -5,7 +5,6 @@
 //! woken through a thread parker or a pipe. So the client's threads can neither deadlock on the GIL
 //! nor touch an interpreter that is shutting down.
 
-mod connect_threads;
 mod errors;
 mod ids;
 mod ledger;
@@ -20,8 +19,6 @@ mod waiter_lock;
 
 #[pyo3::pymodule]
 mod _native {
-    #[pymodule_export]
-    use crate::connect_threads::wait_for_connect_threads;
     #[pymodule_export]
     use crate::ids::{generate_transfer_id, generate_transfer_ids};
     #[pymodule_export]

@@ -12,7 +12,6 @@ use vsrlog::{
     Reply,
 };
 
-use crate::connect_threads::spawn_connect_thread;
 use crate::operation::{Operation, start_operation};
 use crate::process::ProcessLocal;
 
@@ -50,7 +49,6 @@ pub(crate) fn convert_seconds(name: &str, seconds: f64) -> PyResult<Duration> {
 
 #[pyfunction]
 pub(crate) fn connect_session(
-    py: Python<'_>,
     config_path: PathBuf,
     timeout: f64,
     connect_timeout: f64,
@@ -66,7 +64,7 @@ pub(crate) fn connect_session(
         max_pending_bytes.unwrap_or(options.limits.max_pending_bytes);
     let (sender, receiver) = tokio::sync::oneshot::channel();
     // Reading files and resolving names must not block an event loop.
-    spawn_connect_thread(py, move || {
+    std::thread::Builder::new().name("vsr-connect".to_owned()).spawn(move || {
         let connect = async {
             let config = Config::load(config_path)?;
             let config = if operator { config.to_operator_config() } else { config };

@@ -20,8 +20,6 @@ from .errors import ForkError
 T = TypeVar("T")
 P = ParamSpec("P")
 
-os.register_at_fork(before=_native.wait_for_connect_threads)
-
 
 def return_none(_result: object) -> None:
     """Convert the result of an operation that has none."""

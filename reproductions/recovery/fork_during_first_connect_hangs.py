@@ -1,6 +1,6 @@
 """A child that is forked during the first `connect` of its parent hangs in its own `connect`.
 
-With CONTROL=1, the parent's first `connect` has finished before the fork. NATIVE_FORK=1 bypasses Python's fork handlers.
+With CONTROL=1, the parent's first `connect` has finished before the fork.
 """
 
 import subprocess
@@ -9,15 +9,14 @@ import sys
 from support import IS_CONTROL, Cluster, ProductFault, get_base_port, run_test
 
 PROGRAM = """
-import ctypes, os, signal, sys, vsrlog
-fork = ctypes.PyDLL(None).fork if os.environ.get("NATIVE_FORK") else os.fork
+import os, signal, sys, vsrlog
 config_path, is_control = sys.argv[1], sys.argv[2] == "True"
 if is_control:
     vsrlog.LogClient.connect(config_path).append(b"first")
 call = vsrlog.AsyncLogClient.connect(config_path)
 process_ids = []
 for _ in range(8):
-    if (process_id := fork()) == 0:
+    if (process_id := os.fork()) == 0:
         signal.alarm(10)
         try:
             vsrlog.LogClient.connect(config_path, connect_timeout=2, timeout=2).append(b"child")
