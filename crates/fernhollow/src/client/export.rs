@@ -142,14 +142,14 @@ impl TransferExport {
 
     /// Moves past the deleted op of the consumed transfer, if the log shows that its request had no later item. Returns
     /// whether it has.
-    async fn skip_consumed_deleted_op(&mut self) -> Result<bool, ClientError> {
+    async fn skip_consumed_deleted_op(&mut self) -> bool {
         let next_position = self.rollback_check.get_request_position();
         let Some((position, timestamp)) =
             self.consumed_transfer.filter(|(position, _)| position.to_next() == next_position)
         else {
-            return Ok(false);
+            return false;
         };
-        let request = self.client.client.find_request(position.op, timestamp).await?;
+        let request = self.client.client.find_request(position.op, timestamp).await;
         let is_op_consumed = request.is_some_and(|request| {
             matches!(Write::decode(&request), Ok(Write::CreateTransfers(transfers))
                 if transfers.count_transfers() == next_position.index as usize)
@@ -157,7 +157,7 @@ impl TransferExport {
         if is_op_consumed {
             self.rollback_check.skip_positions_before((position.op + 1).into());
         }
-        Ok(is_op_consumed)
+        is_op_consumed
     }
 
     /// Waits for one page. It may have no transfers, or even cover no op.
@@ -174,7 +174,7 @@ impl TransferExport {
         }
         // The later pages stay pending only if this one is whole.
         let mut later_pages = std::mem::take(&mut self.pending_pages);
-        let PendingPage { ops, poll } = later_pages.pop_front().expect("a page was pending");
+        let PendingPage { ops, .. } = later_pages.pop_front().expect("a page was pending");
         let reply = match result {
             // The prefetched pages compete for `max_pending_bytes`. The next request is sent alone.
             Err(ClientError::Call(CallError::QueueFull { .. })) if ops.last_op != u64::MAX => {
@@ -199,7 +199,7 @@ impl TransferExport {
             Err(LedgerError::IncompleteHistory { .. }) if self.allows_incomplete => {}
             Err(LedgerError::Client(error)) => {
                 let result = self.rollback_check.skip_unreadable_items(error);
-                if result.is_err() && self.skip_consumed_deleted_op().await? {
+                if result.is_err() && self.skip_consumed_deleted_op().await {
                     return Ok(());
                 }
                 return Ok(result?);
@@ -215,9 +215,6 @@ impl TransferExport {
         if ops.first_op < progress.first_imported_op && !self.rollback_check.is_comparing() {
             // An import can still add transfers to these ops, and change their timestamps.
             self.rollback_check.forget_items();
-        }
-        if transfers.is_empty() {
-            poll.update_anchors(&mut self.rollback_check);
         }
         self.prefetch_pages(&hints);
         self.transfers = transfers;

@@ -140,9 +140,8 @@ impl Connector {
     pub fn connect_in_background(&self) -> Result<Client, ClientError> {
         self.process.check_process(Execution::NotExecuted)?;
         let driver = Driver::start(self, self.select_runtime()?)?;
-        let max_request_bytes = self.max_request_bytes;
-        let (watch_hub, last_anchor_read) = Default::default();
-        let owner = DriverOwner { driver, max_request_bytes, watch_hub, last_anchor_read };
+        let (max_request_bytes, watch_hub) = (self.max_request_bytes, Default::default());
+        let owner = DriverOwner { driver, max_request_bytes, watch_hub };
         Ok(Client {
             owner: Arc::new(owner),
             timeout: self.options.timeout,

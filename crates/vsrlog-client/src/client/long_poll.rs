@@ -33,12 +33,6 @@ impl LongPoll {
     ) -> Result<Option<Reply>, ClientError> {
         poll_fn(|context| check.poll_reply(context, &mut self.poller, &self.poll_target)).await
     }
-
-    /// Tells `check`, which has accepted the reply, that it had no new item.
-    #[doc(hidden)]
-    pub fn update_anchors(&self, check: &mut RollbackCheck) {
-        check.update_anchors(&self.poller, false);
-    }
 }
 
 impl Client {

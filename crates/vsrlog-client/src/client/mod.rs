@@ -3,10 +3,10 @@
 mod coalescer;
 mod connector;
 mod driver;
-mod entry_anchor;
 mod error;
 mod fetch_size;
 mod local_link;
+mod logged_request;
 mod long_poll;
 mod membership;
 mod operator;
@@ -74,7 +74,6 @@ struct DriverOwner {
     driver: Arc<Driver>,
     max_request_bytes: usize,
     watch_hub: WatchHub,
-    last_anchor_read: entry_anchor::LastAnchorRead,
 }
 
 impl Drop for DriverOwner {

@@ -87,11 +87,6 @@ impl Poller {
         }
     }
 
-    /// Creates a poller with the same client and the same replicas.
-    pub(super) fn create_sibling(&self, time_limit: TimeLimit) -> Self {
-        Self { target: self.target, ..Self::new(self.client.clone(), None, time_limit) }
-    }
-
     pub(super) fn get_client(&self) -> &Client {
         &self.client
     }

@@ -4,15 +4,12 @@
 //! reports an idle log, the stream *rewinds*. It reads its last item again, and fails unless that op still has the same
 //! timestamp. It then continues directly after that item, because ops that had no items may have some now.
 //!
-//! A stream without such an item compares an [anchor](super::entry_anchor) instead: the log entry before the position at
-//! which it continues.
-//!
 //! A reply to a read that began after a connection was established shows that this connection has the reply's history.
 
 use std::fmt;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::sync::oneshot;
 use vsrlog_core::client::{CallError, PollResponder, PollStatus, Reply};
@@ -20,15 +17,11 @@ use vsrlog_core::entry::EntryRange;
 use vsrlog_core::message::RejectionReason;
 use vsrlog_core::types::{OpNumber, Timestamp};
 
-use super::entry_anchor::{AnchorComparison, EntryAnchor};
 use super::poller::{PollTarget, Poller, TimeLimit};
 use super::{Client, ClientError, Position};
 
 /// The delay between two queries for the head of the log.
 const HEAD_QUERY_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The shortest time between two reads of the last passed entry, unless the log is idle.
-const PASSED_ENTRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The position of one stream, and the state of its check.
 pub struct RollbackCheck {
@@ -45,17 +38,6 @@ pub struct RollbackCheck {
     comparison: Option<Comparison>,
     /// Whether reading an item may need the archive.
     has_archived_items: bool,
-    /// While there is no last item, the entry before `rewind_position`.
-    start_anchor: EntryAnchor,
-    /// The op of its last read.
-    start_anchor_op: OpNumber,
-    /// The last entry that the stream has passed without an item. It replaces `start_anchor` if the stream cannot read
-    /// the passed ops again, because they are trimmed.
-    passed_anchor: EntryAnchor,
-    /// The op, the connection number and the start time of its last read.
-    passed_anchor_read: Option<(OpNumber, u64, Instant)>,
-    /// It must succeed before the stream accepts a further reply.
-    anchor_comparison: Option<AnchorComparison>,
     /// See [`Self::watch_progress`].
     progress_sender: Option<oneshot::Sender<()>>,
 }
@@ -81,11 +63,6 @@ impl RollbackCheck {
             connection_number: 0,
             comparison: None,
             has_archived_items: false,
-            start_anchor: EntryAnchor::default(),
-            start_anchor_op: OpNumber(0),
-            passed_anchor: EntryAnchor::default(),
-            passed_anchor_read: None,
-            anchor_comparison: None,
             progress_sender: None,
         }
     }
@@ -145,40 +122,6 @@ impl RollbackCheck {
     pub(super) fn rewind_stream(&mut self) {
         self.fetch_position = self.rewind_position;
         self.comparison = self.last_item.map(|_| Comparison::default());
-        self.anchor_comparison = self.start_anchor.find_entry().map(AnchorComparison::new);
-    }
-
-    /// Starts to read the anchors that are missing or outdated. The stream has found no further item.
-    pub(super) fn update_anchors(&mut self, poller: &Poller, is_log_idle: bool) {
-        if self.is_comparing() {
-            return;
-        }
-        let start_op = get_previous_op(self.rewind_position);
-        if self.last_item.is_none() && start_op > self.start_anchor_op {
-            self.start_anchor_op = start_op;
-            self.start_anchor.start_read(poller, start_op);
-        }
-        let passed_op = get_previous_op(self.covered_position);
-        let is_outdated = self.passed_anchor_read.is_none_or(|(op, number, time)| {
-            (op, number) != (passed_op, self.connection_number)
-                && (is_log_idle || time.elapsed() >= PASSED_ENTRY_INTERVAL)
-        });
-        if self.has_archived_items
-            && passed_op > start_op
-            && self.fetch_position == self.covered_position
-            && is_outdated
-            && !self.passed_anchor.is_reading()
-        {
-            self.passed_anchor_read = Some((passed_op, self.connection_number, Instant::now()));
-            self.passed_anchor.start_read(poller, passed_op);
-        }
-    }
-
-    /// Returns whether the stream has an anchor, and is reading none.
-    pub fn has_current_anchor(&mut self) -> bool {
-        let mut anchors = [&mut self.start_anchor, &mut self.passed_anchor];
-        anchors.iter_mut().all(|anchor| !anchor.is_reading())
-            && anchors.iter_mut().any(|anchor| anchor.find_entry().is_some())
     }
 
     /// Polls `poller` for the reply to `target`, which reads from the request position. Returns `None`, and leaves no
@@ -189,12 +132,6 @@ impl RollbackCheck {
         poller: &mut Poller,
         target: &PollTarget,
     ) -> Poll<Result<Option<Reply>, ClientError>> {
-        if let Some(comparison) = &mut self.anchor_comparison {
-            if let Some(responder) = std::task::ready!(comparison.poll_result(context, poller))? {
-                self.record_responder(responder);
-            }
-            self.anchor_comparison = None;
-        }
         let result = poller.poll_reply(context, target);
         if poller.take_idle_report() || matches!(result, Poll::Ready(Ok(_))) {
             self.progress_sender.take().map(|sender| sender.send(()));
@@ -205,9 +142,6 @@ impl RollbackCheck {
         {
             poller.cancel_poll();
             return Poll::Ready(result.map(|()| None));
-        }
-        if poller.find_status().is_some_and(|status| status.idle_connection_number > 0) {
-            self.update_anchors(poller, true);
         }
         result.map(|result| match result {
             Ok(reply) => {
@@ -220,9 +154,7 @@ impl RollbackCheck {
 
     fn accept_reply(&mut self, responder: PollResponder) -> bool {
         let is_rewound = self.is_comparing()
-            || self.last_item.is_none()
-                && self.fetch_position == self.rewind_position
-                && self.start_anchor.find_entry().is_none();
+            || self.last_item.is_none() && self.fetch_position == self.rewind_position;
         let is_accepted = is_rewound || responder.connection_number <= self.connection_number;
         if !is_accepted {
             self.rewind_stream();
@@ -316,13 +248,6 @@ impl RollbackCheck {
             return Err(error);
         }
         self.fetch_position = self.fetch_position.max(next_position.min(self.covered_position));
-        if self.fetch_position > self.rewind_position
-            && let Some(entry) = self.passed_anchor.find_entry()
-        {
-            // After a rollback, the skipped ops may have had items.
-            self.start_anchor = std::mem::take(&mut self.passed_anchor);
-            self.anchor_comparison = Some(AnchorComparison::new(entry));
-        }
         self.rewind_position = self.fetch_position;
         Ok(())
     }
@@ -351,7 +276,6 @@ impl RollbackCheck {
         items.drain(..count_items_before(items, self.fetch_position));
         if let Some(item) = items.last() {
             (self.last_item, self.covered_position) = (Some(identify_item(item)), end);
-            (self.start_anchor, self.passed_anchor) = Default::default();
         }
         if let Some((position, _)) = self.last_item {
             self.rewind_position = self.rewind_position.max(end.min((position.op + 1).into()));
@@ -379,14 +303,9 @@ impl fmt::Debug for RollbackCheck {
     }
 }
 
-/// Returns the last op that can have an item before `position`.
-fn get_previous_op(position: Position) -> OpNumber {
-    OpNumber(position.op.0.saturating_sub(u64::from(position.index == 0)))
-}
-
 /// Returns a receiver that completes once a confirmed primary, which has every committed op, lacks `op`. A replica's
 /// report of an idle log proves nothing, because that replica may lag.
-pub(super) fn watch_missing_op(client: &Client, op: OpNumber) -> oneshot::Receiver<()> {
+fn watch_missing_op(client: &Client, op: OpNumber) -> oneshot::Receiver<()> {
     let ((mut sender, receiver), task_client) = (oneshot::channel(), client.clone());
     client.owner.driver.runtime.handle.spawn(async move {
         let wait_until_missing = async {

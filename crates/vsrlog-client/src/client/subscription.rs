@@ -186,12 +186,6 @@ impl Subscription {
         self.get_next_position()
     }
 
-    /// See [`RollbackCheck::has_current_anchor`].
-    #[doc(hidden)]
-    pub fn has_current_anchor(&mut self) -> bool {
-        self.rollback_check.has_current_anchor()
-    }
-
     /// See [`RollbackCheck::watch_progress`].
     #[doc(hidden)]
     pub fn watch_progress(&mut self) -> impl Future<Output = ()> + Send + use<> {
@@ -266,9 +260,6 @@ impl Subscription {
             Err(error) => return Poll::Ready(check.skip_unreadable_items(error)),
         };
         check.accept_items(&mut records, |record| (record.position, record.timestamp), end)?;
-        if records.is_empty() {
-            check.update_anchors(&self.poller, false);
-        }
         if self.buffer.is_empty() {
             self.buffer = records.into();
         } else {

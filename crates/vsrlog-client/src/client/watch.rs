@@ -144,12 +144,6 @@ impl Watch {
         self.buffer.front().map_or(next_position, |event| event.position)
     }
 
-    /// See [`RollbackCheck::has_current_anchor`].
-    #[doc(hidden)]
-    pub fn has_current_anchor(&mut self) -> bool {
-        self.rollback_check.has_current_anchor()
-    }
-
     async fn fetch_events(&mut self) -> Result<(), ClientError> {
         let check = &mut self.rollback_check;
         let from = check.get_request_position();
@@ -162,8 +156,9 @@ impl Watch {
         });
         let result = poll.receive_checked_reply(check).await;
         // The answer may still be arriving.
-        let is_timeout = matches!(result, Err(ClientError::Call(CallError::Timeout { .. })));
-        let poll = self.poll.take_if(|_| !is_timeout);
+        if !matches!(result, Err(ClientError::Call(CallError::Timeout { .. }))) {
+            self.poll = None;
+        }
         if follows_op
             && let Err(ClientError::Call(CallError::LostHistory { next_op, .. })) = result
             && next_op == from.op
@@ -177,9 +172,6 @@ impl Watch {
             Err(error) => return check.skip_unreadable_items(error),
         };
         check.accept_items(&mut events, |event| (event.position, event.timestamp), end)?;
-        if let Some(poll) = poll.filter(|_| events.is_empty()) {
-            poll.update_anchors(check);
-        }
         self.buffer = events.into();
         if is_complete && !check.is_comparing() {
             self.idle_watch = Some(IdleWatch::register(&self.client, self.prefix.clone(), check));
