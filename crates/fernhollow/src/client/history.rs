@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use vsrlog::{CallError, ClientError, ClientRole, OpNumber, Timestamp};
+use vsrlog::{CallError, ClientError, ClientRole, Execution, OpNumber, Timestamp};
 
 use super::{BatchReply, LedgerClient, LedgerError, check_batch_size, start_call};
 use crate::decisions::TransferState;
@@ -15,6 +15,16 @@ use crate::wire::{LedgerTime, Operation, ReplyError, ReplyItem, decode_reply, en
 
 /// How long a call waits for log time to reach a time that has passed on the caller's clock.
 const MAX_CLOCK_LEAD: Duration = Duration::from_secs(1);
+
+/// Converts the errors with which operator commands report a missing quorum to the timeout of a read.
+fn convert_quorum_error(error: ClientError) -> ClientError {
+    match error {
+        ClientError::NoQuorum { .. } | ClientError::NoPrimary { .. } => {
+            CallError::Timeout { execution: Execution::NotExecuted, last_rejection: None }.into()
+        }
+        error => error,
+    }
+}
 
 /// The result of a search by time.
 #[derive(Clone, Copy)]
@@ -282,7 +292,8 @@ impl LedgerClient {
         if !self
             .client
             .confirm_time_passed(Timestamp(timestamp_ns), bound.read_op, max_delay)
-            .await?
+            .await
+            .map_err(convert_quorum_error)?
         {
             let max_timestamp_ns = bound.time.timestamp_ns.saturating_add(1);
             return Err(LedgerError::FutureTime { timestamp_ns, max_timestamp_ns });
