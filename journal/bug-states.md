@@ -534,7 +534,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break2-sessions-1 | hang | `python_trim_waits_behind_refused_append` | [Fixed](bugs/break2-sessions-1-trim-waits-behind-refused-append.md) |
 | break2-sessions-2 | wrong | `python_stream_fails_after_ctrl_c_and_trim` | [Fixed](bugs/break2-sessions-2-false-trimmed-error-in-export.md) |
 | clients3x-1 | loss | `old_import_is_paid_again_beside_other_sessions` | [Fixed](bugs/clients3x-1-old-import-is-paid-again-beside-other-sessions.md) |
-| clients3x-2 | wrong | `follower_without_item_skips_after_rollback` | [Fixed](bugs/clients3x-2-follower-without-item-skips-after-rollback.md) |
+| clients3x-2 | wrong | `follower_without_item_skips_after_rollback` | [Open](bugs/clients3x-2-follower-without-item-skips-after-rollback.md) |
 | clients3x-3 | wrong | `zeroed_balances_do_not_stop_running_import` | [Fixed](bugs/clients3x-3-zeroed-balances-do-not-stop-running-import.md) |
 | clients3x-4 | wrong | `control_sum_accepts_shifted_accounts` | [Fixed](bugs/clients3x-4-control-sum-accepts-shifted-accounts.md) |
 | clients3x-5 | other | `resumed_export_fails_after_deletion` | [Partly fixed](bugs/clients3x-5-resumed-export-fails-after-deletion.md) |
@@ -581,7 +581,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break4-repairs-2 | wrong | `split_amount_with_two_commas_is_paid` | [Fixed](bugs/break4-repairs-2-split-amount-with-two-commas.md) |
 | break4-repairs-3 | other | `two_numeric_columns_are_refused` | [Open, no fix is possible](bugs/break4-repairs-3-two-numeric-columns-are-refused.md) |
 | break4-repairs-4 | hang | `member_add_replaces_key_issued_for_entry` | [Fixed](bugs/break4-repairs-4-member-add-replaces-key-issued-for-entry.md) |
-| break4-repairs-5 | wrong | `python_export_skips_after_rollback_and_deletion` | [Fixed](bugs/break4-repairs-5-python-export-skips-after-rollback-and-deletion.md) |
+| break4-repairs-5 | wrong | `python_export_skips_after_rollback_and_deletion` | [Partly fixed](bugs/break4-repairs-5-python-export-skips-after-rollback-and-deletion.md) |
 | break4-ledger-2 | hang | `slow_archive_starves_consumers` | [Open](bugs/break4-ledger-2-slow-archive-starves-consumers.md) |
 | break5-1 | wrong | `split_amount_before_fee_column_is_paid` | [Fixed](bugs/break5-1-split-amount-before-fee-column.md) |
 | break5-2 | other | `cost_centre_and_tax_are_refused` | [Fixed](bugs/break5-2-cost-centre-and-tax-are-refused.md) |
@@ -593,6 +593,11 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | core4-6 | loss | `old_disk_waives_consent_for_replay` | [Partly fixed](bugs/core4-6-old-disk-waives-consent.md) |
 | core4-8 | loss | `old_disk_lets_previous_executable_replay` | [Open](bugs/core4-6-old-disk-waives-consent.md) |
 | core4-3 | loss | `backup_of_upgraded_replica_credits_old_executable` | [Partly fixed](bugs/core4-3-backup-credits-previous-executable.md) |
+| break6-streams-1 | hang | `idle_subscription_repeats_anchor_download` | [Fixed](bugs/break6-streams-1-idle-subscription-repeats-download.md) |
+| break6-streams-2 | other | `connect_crashes_after_native_fork` | [Fixed](bugs/break6-streams-2-connect-crashes-after-native-fork.md) |
+| break6-streams-3 | hang | `idle_export_needs_damaged_entry` | [Fixed](bugs/break6-streams-3-idle-export-needs-damaged-entry.md) |
+| break6-streams-4 | hang | `many_idle_subscriptions_time_out_after_restart` | [Fixed](bugs/break6-streams-4-idle-streams-stall-after-restart.md) |
+| clients5-5 | other | `period_close_timeout_has_no_class` | [Fixed](bugs/clients5-5-period-close-timeout-has-no-class.md) |
 | clients5-1 | wrong | `resumed_export_skips_rest_of_op` | [Fixed](bugs/clients5-1-resumed-export-skips-rest-of-op.md) |
 | clients5-2 | wrong | `go_writer_continues_after_ended_context` | [Fixed](bugs/clients5-2-go-writer-continues-after-ended-context.md) |
 | operator4-1 | loss | `emptied_archive_counts_as_copy` | [Fixed](bugs/operator4-1-emptied-archive-counts-as-copy.md) |

@@ -40,7 +40,9 @@ Tests: `crates/vsrlog/tests/cluster/positions/rollbacks.rs` and `python/tests/te
 
 ## Anchors
 
-Two kinds of stream had nothing to compare: one that has had no item (clients3x-2), and one whose last item is deleted (break4-repairs-5). Each now compares the timestamp of a log entry, its anchor.
+This attempt failed, and was undone.
+
+Two kinds of stream have nothing to compare: one that has had no item (clients3x-2), and one whose last item is deleted (break4-repairs-5). In the attempt, each compared the timestamp of a log entry, its anchor.
 
 | Option | Result |
 |---|---|
@@ -48,12 +50,23 @@ Two kinds of stream had nothing to compare: one that has had no item (clients3x-
 | The head in a replica's status | The reply is small, but the head is later than the start. A rollback to between the two would fail a consumer that has lost nothing. |
 | The timestamp in the reply to `CheckOp` | A replica keeps no headers in memory, and one of 0.2.0 would not send it. |
 | The last item before the start | Each kind of stream needs its own backward search, and a watch's prefix may never have had an event. |
-| The entry before the start, from the write-ahead log | Chosen. It is exact, and the same for every stream. A reply can have 512 KiB, so a task reads it only once the stream has found no item, and a client has one such read at a time. |
+| The entry before the start, from the write-ahead log | Built and undone. It is exact, and the same for every stream, but a reply can have 512 KiB, or one larger entry. |
 
-A stream skips the deleted ops that it has already passed. After a rollback those may have had items, so a second anchor follows the passed ops, and is compared before such a skip.
-Watches have none, because the hub passes ops for 10,000 of them at once.
+A second anchor followed the ops that a stream had passed without an item. Both reproductions passed. The wrong guess was that these reads are rare: every idle stream repeats its
+read after every new connection, and the reply also has the entries after the anchor. An independent tester (a model) measured this:
 
-**Not detected.** A bare position, and a stream whose last item and anchor are both trimmed or damaged.
+| Case | Without anchors | With anchors |
+|---|---|---|
+| 10,000 idle watches, 400 ops of 2 KB, a restart (break6-streams-4) | All had the next event in 2.5 to 4 s. | They had not after 90 s. 3,000 watches moved 1.6 GB. |
+| 1,500 idle subscriptions after an op of 1 MB, 100 Mbit/s, a restart | All had the next record in 0.1 s. | 1,094 timeouts, and 889 had no record after 50 s. |
+| 2,000 idle subscriptions, the restart of one backup | 5 MB | 2 GB |
+| One idle subscription after an op of 1 MB, 3 Mbit/s, a timeout of 2 s (break6-streams-1) | 0.1 MB in 30 s | 10.8 MB, and a timeout |
+| An export whose anchor entry is damaged (break6-streams-3) | It continues. | Every call times out. |
+
+A restart is within the fault model, and a rollback of all disks is not, so the regressions were worse than the bugs. Sharing the reads among a client's streams would not repair the
+last case, because a replica gives the same answer for a damaged entry as for a missing quorum. Another attempt needs a request that returns only an entry's header, which wire version 5 lacks.
+
+**Not detected.** A bare position, a stream that has had no item, and a last item that is trimmed or damaged.
 
 ## Bare positions
 
