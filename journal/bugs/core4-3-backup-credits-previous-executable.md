@@ -9,3 +9,5 @@
 - **Cost:** The entries that a restarted replica has fetched before it is ready need `accepted_executable_op` if no other backup or directory covers them, also for an unchanged executable.
 - **Limit:** A majority op of zero bounds nothing. A directory has it during its first start after release 0.2.0, so the bug remains for that start. A finished
   replica has it too while most voters have not finished theirs, so crediting nothing would refuse ordinary backups.
+  The [fix of core4-4](core4-4-undone-upgrade-rewrites-state.md) narrows it: the replica invalidates its record once a ready voter names another executable. A voter of 0.2.0 names none.
+  The reproduction `core4-3b` is expected to fail. It runs such voters, and the restored cluster answers 200 instead of the acknowledged 193.
