@@ -48,6 +48,7 @@ func (call *Call[T]) Done() <-chan struct{} {
 }
 
 // Wait returns the result. If ctx ends first, the call may still execute, and Wait can be called again.
+// That also stops the LogWriter of an append, so use Done to poll one.
 func (call *Call[T]) Wait(ctx context.Context) (T, error) {
 	select {
 	case <-call.done:

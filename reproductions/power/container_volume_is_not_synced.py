@@ -10,10 +10,6 @@ from power_cluster import IS_CONTROL, Cluster, ProductFault, run_script, sync_pa
 
 
 def check_container(file_system):
-    (probe_path := file_system.get_disk_path("probe") / "unsynced").mkdir()
-    subprocess.check_call(["sync", "--file-system", probe_path])
-    if file_system.list_unsynced("probe"):
-        raise RuntimeError("the kernel does not forward syncfs to the file system")
     with Cluster(file_system, "vsrlog", 1) as cluster:
         disk_path = file_system.get_disk_path("replica0")
         source, target = disk_path / "volume", file_system.root / "container"
@@ -44,4 +40,13 @@ def check_container(file_system):
     return "expected the volume to survive, and it did"
 
 
-run_script(check_container, "strict-syncfs")
+def check_container_with_syncfs(file_system):
+    (probe_path := file_system.get_disk_path("probe") / "unsynced").mkdir()
+    subprocess.check_call(["sync", "--file-system", probe_path])
+    if file_system.list_unsynced("probe"):
+        raise RuntimeError("the kernel does not forward syncfs to the file system")
+    return check_container(file_system)
+
+
+if __name__ == "__main__":
+    run_script(check_container_with_syncfs, "strict-syncfs")

@@ -110,11 +110,20 @@ impl SegmentObjects {
         self.write_marker_content(Bytes::new())
     }
 
-    /// Writes the marker of an existing cluster. Unless the store has a readable one, it gets a new id, which makes
+    /// Writes the marker of an existing cluster. Unless the store has an intact one, it gets a new id, which makes
     /// the replicas verify every object.
     pub(crate) fn renew_marker(&self) -> Result<(), ObjectError> {
-        let content = self.storage.read_object(&self.get_marker_name()).ok().flatten();
-        self.write_marker_content(content.unwrap_or_else(generate_marker_content))
+        self.write_marker_content(
+            self.read_intact_marker()?.unwrap_or_else(generate_marker_content),
+        )
+    }
+
+    /// Returns `None` if the marker is missing or damaged. After any other error, it may be intact.
+    fn read_intact_marker(&self) -> Result<Option<Bytes>, ObjectError> {
+        match self.storage.read_object(&self.get_marker_name()) {
+            Err(error) if error.is_media_error() => Ok(None),
+            result => result,
+        }
     }
 
     /// An existing directory keeps its owner and its group, on which the replicas may depend.
@@ -264,7 +273,7 @@ impl Archive for SegmentObjects {
 
     fn create_marker(&self) -> Result<(), ArchiveError> {
         // The caller's read of the marker may have failed although it exists.
-        if self.has_marker().unwrap_or(false) {
+        if self.read_intact_marker()?.is_some() {
             return self.check_marker();
         }
         let (name, content) = (self.get_marker_name(), generate_marker_content());

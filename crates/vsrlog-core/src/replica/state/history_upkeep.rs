@@ -349,15 +349,19 @@ impl StateManager {
         }
         let lost_number = self.history.workers[index].lost_number.take();
         let root = Arc::clone(&self.history.root);
-        let hints = context.iter_peer_histories().map(|(_, summary)| summary);
-        let hint = hints.filter(|summary| summary.archived_end <= root.count_segments());
+        // Among equal reports, the primary's is the one that is known to describe the current archive.
+        let hint = (context.iter_peer_histories())
+            .filter(|(_, summary)| summary.archived_end <= root.count_segments())
+            .max_by_key(|(id, summary)| {
+                (summary.archived_end, *id == context.consensus.get_primary())
+            });
         let own_history = [(context.id, self.history.summary)];
         let deleted_ends = context.iter_peer_histories().chain(own_history);
         let command = HistoryCommand {
             worker_id: name,
             budget_bytes: context.config.get_kept_history_bytes(),
             is_primary: context.consensus.get_role() == Role::Primary,
-            archive_hint: hint.max_by_key(|summary| summary.archived_end).unwrap_or_default(),
+            archive_hint: hint.map(|(_, summary)| summary).unwrap_or_default(),
             is_archive_ahead: context
                 .iter_peer_histories()
                 .any(|(_, summary)| summary.archived_end > root.count_segments()),
