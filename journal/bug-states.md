@@ -48,7 +48,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | clients-23 | other | `idle_client_fails_after_lower_session_timeout` | [Fixed](bugs/clients-23-lowered-session-timeout.md) |
 | datapath-1 | hang | `subscription_collapses_on_narrow_link` | [Fixed](bugs/datapath-1-copies-fill-link.md) |
 | datapath-2 | hang | `large_replies_hang_client` | [Fixed](bugs/datapath-2-large-replies-hang-client.md) |
-| datapath-3 | hang | `burst_of_large_requests_stops_cluster` | [Open after a failed attempt](bugs/datapath-3-burst-of-large-requests.md) |
+| datapath-3 | hang | `burst_of_large_requests_stops_cluster` | [Fixed](bugs/datapath-3-burst-of-large-requests.md) |
 | datapath-4 | hang | `clients_of_one_connector_stay_on_unreachable_replicas` | [Fixed](bugs/datapath-4-clients-stay-on-unreachable-replicas.md) |
 | datapath-5 | hang | `vanished_client_machines_stall_other_clients` | [Fixed](bugs/datapath-5-vanished-client-machines.md) |
 | datapath-7 | other | `killed_clients_block_large_requests` | [Fixed](bugs/datapath-7-killed-clients-hold-budget.md) |
@@ -147,7 +147,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | apps-1 | loss | `rust_trim_removes_later_append` | [Fixed](bugs/apps-1-rust-trim-order.md) |
 | apps-2 | loss | `flattened_map_hides_renamed_field` | [Fixed](bugs/apps-2-flattened-map-hides-renamed-field.md) |
 | apps-3 | hang | `skip_deserializing_stops_replicas` | [Fixed](bugs/apps-3-skip-deserializing-stops-replicas.md) |
-| apps-4 | hang | `defaulted_tuple_field_stops_replicas` | [Open, no fix is known](bugs/apps-4-defaulted-tuple-field.md) |
+| apps-4 | hang | `defaulted_tuple_field_stops_replicas` | [Kept as a documented limit](bugs/apps-4-defaulted-tuple-field.md) |
 | apps-5 | hang | `subscription_blocks_wait_for_capacity` | [Fixed](bugs/apps-5-subscription-blocks-capacity.md) |
 | apps-6 | wrong | `valid_appends_merge_above_limit` | [Fixed](bugs/apps-6-appends-merged-above-limit.md) |
 | apps-7 | other | `accepted_value_cannot_be_read` | [Fixed](bugs/apps-7-deep-value-cannot-be-read.md) |
@@ -198,7 +198,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | disks-6 | loss | `misread_chunk_index_is_overwritten` | [Fixed](bugs/disks-6-misread-metadata.md) |
 | final-1 | loss | `backup_of_short_log_omits_transfers` | [Fixed](bugs/final-1-backup-of-short-log.md) |
 | followup-1 | hang | `fixed_hasher_state_stops_replicas` | [Fixed](bugs/followup-1-fixed-hasher-in-a-state.md) |
-| followup-2 | loss | `old_log_is_converted_silently` | [Open, no fix is possible](bugs/followup-2-old-log-is-converted.md) |
+| followup-2 | loss | `old_log_is_converted_silently` | [Fixed](bugs/followup-2-old-log-is-converted.md) |
 | followup-3 | other | `set_tag_diverges_after_upgrade` | [Fixed](bugs/followup-3-set-tag-diverges-after-upgrade.md) |
 | followup-4 | hang | `alias_of_skipped_field_stops_replica` | [Fixed](bugs/followup-4-alias-of-skipped-field.md) |
 | followup-5 | loss | `flattened_hash_map_hides_sorted_list` | [Fixed](bugs/followup-5-hash-map-hides-sorted-list.md) |
@@ -296,7 +296,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | markers-7 | hang | `restore_fills_disk` | [Fixed](bugs/markers-7-restore-without-log-space.md) |
 | markers-8 | wrong | `verify_names_stored_ops` | [Fixed](bugs/markers-8-verify-reports-stored-ops.md) |
 | markers-9 | hang | `force_on_small_disk` | [Fixed](bugs/markers-9-import-waits-for-checkpoint-space.md) |
-| epochs-1 | loss | `accepted_tolerance_covers_all_copies` | [Partly fixed](bugs/epochs-1-tolerance-covers-all-copies.md) |
+| epochs-1 | loss | `accepted_tolerance_covers_all_copies` | [Fixed by a limit of 1](bugs/stored-tolerance-above-limit.md) |
 | epochs-2 | loss | `two_rollbacks_revive_three_voter_epoch` | [Fixed](bugs/epochs-1-tolerance-covers-all-copies.md) |
 | epochs-3 | loss | `empty_replica_confirms_old_epoch` | [Fixed](bugs/epochs-3-empty-replica-confirms-epoch.md) |
 | epochs-4 | other | `two_voters_single_restart` | [Fixed](bugs/epochs-4-one-trusted-disk-of-two.md) |
@@ -338,6 +338,8 @@ Independent testers (models) reproduced these on real processes. Each open one h
 [Another entry](cost-of-safety-fixes.md) has the cost of the fixes in latency.
 
 ## Found after release 0.2.0
+
+The ids operator4-1 to operator4-4 also name other bugs in the table above. In `reproductions/list.tsv`, they mean those below.
 
 | Id | Class | Reproduction | State |
 |---|---|---|---|
@@ -607,3 +609,29 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | operator4-3b | loss | `backup_with_gap_omits_requests_after_rollback` | [Fixed](bugs/operator4-3-backup-omits-requests-after-rollback.md) |
 | operator4-3c | loss | `offline_backup_omits_requests_after_rollback` | [Open](bugs/operator4-3-backup-omits-requests-after-rollback.md) |
 | operator4-4 | other | `full_backup_volume_cannot_be_pruned` | [Fixed](bugs/operator4-4-full-backup-volume-cannot-be-pruned.md) |
+| ledger-11b | hang | `lost_history_block_stops_replay` | [Open](bugs/ledger-11-lost-block-stops-commits.md) |
+| clients3x-2b | wrong | `export_follower_without_item_skips_after_rollback` | [Open](bugs/clients3x-2-follower-without-item-skips-after-rollback.md) |
+| clients3x-5b | other | `resumed_export_fails_after_deletion_of_retry` | [Open](bugs/clients3x-5-resumed-export-fails-after-deletion.md) |
+| break3-clients-8 | other | `archive_exceeds_small_memory_limit` | [Open](bugs/break3-clients-8-archive-exceeds-small-memory-limit.md) |
+| break4-repairs-5b | wrong | `python_export_skips_passed_ops_after_rollback_and_deletion` | [Open](bugs/break4-repairs-5-python-export-skips-after-rollback-and-deletion.md) |
+| clients5-3 | wrong | `formatted_unique_reference_is_paid_again` | [Fixed](bugs/clients5-3-formatted-unique-reference.md) |
+| clients5-4 | wrong | `row_names_shift_columns` | [Fixed](bugs/clients5-4-row-names-shift-columns.md) |
+| core4-5 | other | `upgraded_client_cannot_read_past_time` | [Open](bugs/core4-5-upgraded-client-cannot-close-period.md) |
+| core4-7 | other | `shutdown_error_names_missing_command` | [Fixed](bugs/core4-7-shutdown-error-names-no-command.md) |
+| break6-import-1 | other | `import_reads_piped_configuration_twice` | [Fixed](bugs/break6-import-1-piped-configuration.md) |
+| break6-import-2 | other | `country_column_is_taken_for_currency` | [Fixed](bugs/break6-import-2-country-taken-for-currency.md) |
+| break6-import-3 | hang | `retried_parallel_imports_never_finish` | [Open](bugs/break6-import-3-parallel-imports-livelock.md) |
+| break6-import-4 | other | `cost_centre_with_one_text_cell_is_refused` | [Open](bugs/break6-import-4-cost-centre-with-text.md) |
+| break6-import-5 | other | `correction_with_unique_references_is_refused` | [Fixed](bugs/break6-import-5-correction-with-unique-references.md) |
+| break6-import-6 | wrong | `lowercase_currency_column_is_ignored` | [Open](bugs/break6-import-6-lowercase-currencies.md) |
+| break6-import-7 | hang | `old_deletion_blocks_correction_with_duplicate_reference` | [Open](bugs/break6-import-7-duplicate-reference-after-deletion.md) |
+| core4-3b | loss | `first_start_after_release_credits_old_executable` | [Open](bugs/core4-3-backup-credits-previous-executable.md) |
+| break6-archive-1 | hang | `replaced_archive_gets_no_uploads` | [Open](bugs/break6-archive-1-replaced-archive-gets-no-uploads.md) |
+| break6-archive-2 | hang | `outdated_archive_hint_blocks_removal` | [Fixed](bugs/break6-archive-2-outdated-hint.md) |
+| break6-archive-3 | other | `marker_read_error_replaces_marker` | [Fixed](bugs/break6-archive-3-read-error-replaces-marker.md) |
+| break6-keys-1 | hang | `forced_cluster_does_not_count_absent_voter` | [Open](bugs/break6-keys-1-absent-voter-is-not-counted.md) |
+| break6-keys-2 | hang | `backup_of_restarted_replica_needs_consent` | [Open](bugs/break6-keys-2-backup-of-restarted-replica-needs-consent.md) |
+| break6-replay-1 | hang | `interrupted_upgrade_refuses_every_executable` | [Open](bugs/break6-replay-1-interrupted-upgrade-needs-consent.md) |
+| break6-replay-2 | loss | `lagging_previous_executable_waives_consent` | [Open](bugs/break6-replay-2-lagging-previous-executable.md) |
+| break6-streams-5 | hang | `polled_export_stalls_after_deletion` | [Open](bugs/break6-streams-5-polled-export-stalls.md) |
+| power-9b | loss | `container_volume_without_syncfs_is_not_synced` | [Open](bugs/power-9b-volume-without-syncfs.md) |

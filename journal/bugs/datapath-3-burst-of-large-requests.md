@@ -1,4 +1,6 @@
-# datapath-3: one burst of large requests stops useful work for minutes (open)
+# datapath-3: one burst of large requests stops useful work for minutes
+
+[Credit](../credit.md) fixed this bug after the attempts below.
 
 - **Found by:** an independent tester (a model).
 - **How it shows:** 1,500 clients send 250 kB each over links of 100 Mbit/s, and the burst does not drain.
@@ -19,4 +21,4 @@
 
   In all of them, the small appends of another client almost stopped.
 - **Left to try:** The last two rows on an idle machine, and against the scenarios with random loss. Receive windows that admit only a few large bodies at once.
-- **Test:** `reproductions/datapath/burst_of_large_requests_stops_cluster.py`, which is expected to fail.
+- **Test:** `reproductions/datapath/burst_of_large_requests_stops_cluster.py`.
