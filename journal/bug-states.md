@@ -635,3 +635,9 @@ The ids operator4-1 to operator4-4 also name other bugs in the table above. In `
 | break6-replay-2 | loss | `lagging_previous_executable_waives_consent` | [Open](bugs/break6-replay-2-lagging-previous-executable.md) |
 | break6-streams-5 | hang | `polled_export_stalls_after_deletion` | [Open](bugs/break6-streams-5-polled-export-stalls.md) |
 | power-9b | loss | `container_volume_without_syncfs_is_not_synced` | [Open](bugs/power-9b-volume-without-syncfs.md) |
+| promises2-1 | wrong | `verify_skips_store` | [Open](bugs/promises2-1-verify-skips-store.md) |
+| promises2-2 | other | `library_trim_frees_nothing` | [Open](bugs/promises2-2-library-trim-frees-nothing.md) |
+| promises2-3 | other | `health_waits_for_address` | [Open](bugs/promises2-3-health-waits-for-address.md) |
+| promises2-4 | wrong | `silent_replica_causes_trimmed_error` | [Open](bugs/promises2-4-trimmed-beside-silent-replica.md) |
+| promises2-5 | hang | `unreadable_write_needs_operator` | [Open](bugs/promises2-5-unreadable-write-needs-operator.md) |
+| break6-archive-4 | hang | `marked_archive_is_not_counted_in_upgrade` | [Open](bugs/break6-archive-4-marked-archive-in-upgrade.md) |
