@@ -26,3 +26,4 @@ check_dependencies "$test_tools" -p vsrlog-cli
 
 cargo clippy --profile lint --locked -p fernhollow --no-default-features -- -D warnings
 cargo clippy --profile lint --locked -p fernhollow --no-default-features --features cli -- -D warnings
+cargo clippy --profile lint --locked -p fernhollow-audit -- -D warnings

@@ -164,7 +164,7 @@ impl<'a> DamageDetector<'a> {
         };
         ensure!(
             parse_id(cell).is_ok() || !['.', ','].into_iter().any(is_whole_number),
-            "the unique_reference {cell:?} may be a formatted number, which would not match that number; write only its digits, or, if it is text, pass --assume-intact"
+            "the unique_reference {cell:?} may be a formatted number, which would not match that number; write it as in earlier imports: as plain digits, or, if it is text or an earlier import had this form, pass --assume-intact"
         );
         Ok(())
     }
