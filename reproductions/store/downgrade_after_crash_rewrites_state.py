@@ -17,7 +17,7 @@ def reproduce(is_control):
         cluster.stop_replica(2)
         # The first request takes seconds to apply. A state of 4 MB gets no checkpoint within a minute.
         cluster.submit_requests(
-            create_put(0, 0, 3_000_000, 15, step=0), create_put(1, 0, 4000, 1000)
+            *[create_put(0, 0, 300_000, 15, step=0)] * 10, create_put(1, 0, 4000, 1000)
         )
         cluster.stop_replica(0)
         cluster.install_build(EXPIRY_FEE="1000")
