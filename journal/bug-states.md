@@ -641,3 +641,7 @@ The ids operator4-1 to operator4-4 also name other bugs in the table above. In `
 | promises2-4 | wrong | `silent_replica_causes_trimmed_error` | [Open](bugs/promises2-4-trimmed-beside-silent-replica.md) |
 | promises2-5 | hang | `unreadable_write_needs_operator` | [Open](bugs/promises2-5-unreadable-write-needs-operator.md) |
 | break6-archive-4 | hang | `marked_archive_is_not_counted_in_upgrade` | [Open](bugs/break6-archive-4-marked-archive-in-upgrade.md) |
+| break6-archive-5 | wrong | `advice_for_formatted_reference_pays_twice` | [Fixed](bugs/break6-archive-5-advice-pays-twice.md) |
+| break6-replay-3 | hang | `replaced_disk_fetches_older_checkpoint_and_waits` | [Open](bugs/break6-replay-3-replaced-disk-fetches-older-checkpoint.md) |
+| break6-replay-4 | other | `orderly_shutdown_needs_consent_beside_replaced_disk` | [Open](bugs/break6-replay-4-orderly-shutdown-needs-consent.md) |
+| break6-replay-5 | other | `interrupted_upgrade_removes_executable_from_backup` | [Open](bugs/break6-replay-5-interrupted-upgrade-removes-executable.md) |
