@@ -186,7 +186,7 @@ The script of `break-import-6` now repeats the import a third time, because the 
 
 ## Repairs
 
-These repairs outdate the rows above that name the same check.
+These repairs outdate the rows above that name the same check. The sections after this one say what is still weaker.
 
 | Check | Repair |
 |---|---|
@@ -230,11 +230,57 @@ one of those more often. With six runs on one busy core, the first setup saw up 
 
 ## Narrowed exemptions of the simulator
 
-An independent reader (a model) judged `has_given_wrong_replies`, `accept_waiting_executable` and `accept_unproven_executable` wider than guarantee 13.
-All three are narrowed. Of the fixed seeds, only 1782 then failed, whose [bug](bugs/seed-1782-changed-executable-blocks-peers.md) is fixed.
+Two independent readers (models) judged four exemptions wider than guarantee 13. After the first narrowing, only seed 1782 of the fixed seeds failed, whose
+[bug](bugs/seed-1782-changed-executable-blocks-peers.md) is fixed. The second reader still found the first three too wide, so they were narrowed again. No reader has judged that second change.
 
-| Exemption | It no longer applies |
+| Exemption | It no longer applies | What still passes |
+|---|---|---|
+| `has_given_wrong_replies` | To changed logic, or after an erasure, unless an image of the disk is restored later. | A false `ReplayMismatch` on a host that was nondeterministic earlier, if a checkpoint or the loss of the superblock has removed that checksum. A consent that the driver has given also outlasts an erasure. |
+| `accept_waiting_executable` | While any recovered replica answers, or while all members run with checkpoints at the same op. | Any hang that the consent and a restart of the changed replica end, if a member is absent or the checkpoints are at different ops. The latter is wider than guarantee 13. |
+| `needs_consent`, for `UncheckedReplay` | If no request follows the checkpoint, or unless the replica and the peers that reported an unfinished check during its boot are a replication quorum. That excludes a rolling upgrade. | A false stop beside a running peer, if such a quorum has restarted, or if the replica is a quorum by itself. |
+| `accept_unproven_executable` | If any recovered replica has finished its check, is still comparing its replies, has the consent, or reports that most voters ran its executable. A start with changed logic counts as another executable only if it is reported as unchanged. Not counting it at all was too strict: in seed 3575, it ran on an initial directory, and all disks were then erased. | See the next section. |
+
+Requiring an absent member for `accept_waiting_executable` was tried. Of the first 5,000 seeds, only 3539 then failed, on a [real hang](bugs/seed-3539-changed-executable-waits-beside-damaged-checkpoint.md).
+The exemption therefore keeps the condition of that known issue, and its comment names it.
+
+## Checks that remain weaker
+
+The second reader compared the checks with those of release 0.2.0 and of `80677673`, by reading only. Apart from the exemptions above, these are weaker.
+The current guarantees allow each of them, but those of 0.2.0 did not allow the first, the fourth or the fifth.
+
+| Check | What now passes |
 |---|---|
-| `has_given_wrong_replies` | To changed logic, which must not leave a checksum of its replies. |
-| `accept_waiting_executable` | While any recovered replica answers. |
-| `accept_unproven_executable` | If any recovered replica has finished its check, is still comparing its replies, has the consent, or reports that most voters ran its executable. A start with changed logic counts as another executable only if it is reported as unchanged. Not counting it at all was too strict: in seed 3575, it ran on an initial directory, and all disks were then erased. |
+| `accept_unproven_executable` | At most half of the voters run unchanged beside erased or absent ones, and wait for the consent, up to twice in a run. |
+| The simulator's `degradation.rs` | Commits stop during a demotion while the primary has a damaged chunk without an intact copy on a running member. Nothing checks that it waits for that chunk, or that it cannot rewrite it from memory. |
+| The simulator's `overload.rs` | The queue may be larger by 96 bytes for each request of one second. With `ClientEgress`, one latency sample of five may be arbitrarily slow if a probe overlapped it, and the baseline is the maximum of five samples. Excess admitted bytes pass on links with spare bandwidth. Three expected failures became passing tests through these changes, and not through a fix. |
+| `added_field_in_upgrade.py` | A compatible upgrade after a kill of all replicas needs `accepted_executable_op`. Release 0.2.0 started unattended. |
+| `unchanged_voter_waits_after_crash.py` (`113ceee6`) | A voter whose log lacks the last committed request does not answer, which it did in 0.2.0. The script's timing was changed after a failure. The case is now a known issue, and `lagging_voter_that_ran_the_executable_of_most_voters_starts_beside_a_changed_one` is expected to fail. |
+| `recovery-2` | `member replace` may take 600 s instead of 150 s. |
+| A unit test of `executor/state.rs` | A checkpoint without a value may keep the first reply. That is the correct behavior, and an expected failure covers the omission. |
+
+The reader also named these gaps:
+
+- `check_replay_action` excuses `AcceptedUncomparedReplay` with changed logic, so no seed checks that a changed executable needs the consent. Only scripts do.
+- `planted-bugs/run.sh` and a default search start at seed 0, so they no longer run the mode of the plain log.
+- `resumed_export_skips_rest_of_op.py` resumes with `OP.INDEX`. The finder's command with a bare `OP` still skips the rest of that op, and no script fails for it.
+
+## Promises that are weaker than in release 0.2.0
+
+None of these changes of the [guarantees](../docs/guarantees.md) is a fix.
+
+| Promise | Release 0.2.0 | Now | What is lost |
+|---|---|---|---|
+| 7 and 13 | Any executable starts after a crash, and the cluster resumes by itself. | A changed executable stops or waits. An unchanged or erased replica can wait for absent voters or the consent, and the owner of an unconfirmed checkpoint waits for its peers. | Availability, for safety |
+| 8 and 13 | A dead or slow backup costs no latency. | A restored replica's replies wait for the longest-running peer, for up to 400 ms. | Latency, for safety |
+| 3 | A retry beyond `max_retained_reply_bytes` learns that its request executed. | Its outcome is `Unknown`. | Information, for a correct answer |
+| 6 | Reads and batches that need a lost block fail or are refused. | They wait while a member is silent or has read errors. | Availability, for safety |
+| 13 | A shutdown waits at most 8 s. | It waits up to 50 s, and can fail with `ShutdownCheckpointTimeout`. | A time bound |
+| Fault model | A reply with a NaN that decodes differently causes a warning, and is detected when a restored replica disagrees. | The client gets another value than the replica computed. States are no longer affected. | The warning. The row admits a wrong answer. |
+| Fault model | After a rollback of all disks, any open subscription or export fails, unless its last item is trimmed. | It fails only if its last item is lost. It can skip items if it has had none, or if its last item is deleted. | Detection. Both skips are open bugs. |
+| 13 | After `restore`, a changed executable needs the consent. | The plain log and the ledger are exempt. | A guard. Their verified logic replaces it. |
+
+Four more sentences are weaker only in their wording, because 0.2.0 already behaved that way. An overloaded cluster gives up a tenth of its rate, a full log delays
+a view change, unreadable blocks of an interrupted write need an operator, and `--allow-single-point-of-failure` permits fewer copies.
+
+Promise 13 admits the copy of an outvoted state by a replica that is too far behind, and from a checkpoint of 0.2.0. That contradicts the fault model, in which an outvoted
+replica stops, so both remain known issues. Promise 5 had lost its bound of 3 ms, which is restored.

@@ -64,6 +64,16 @@ fn fixed_seeds_pass_and_reach_every_rare_branch() {
     assert!(summary.coverage.count_mark("liveness: AllProgressed") > SEED_COUNT * 8 / 10);
 }
 
+/// All members run in this seed. One voter cannot restore its damaged checkpoint, and the others have an earlier one.
+#[test]
+#[should_panic(expected = "a changed executable neither stops nor answers")]
+fn changed_executable_does_not_wait_beside_a_later_damaged_checkpoint() {
+    let summary = assert_seeds_pass(3539, 1);
+
+    let wait_count = summary.coverage.count_mark("liveness: OperatorAcceptedWaitingExecutable");
+    assert_eq!(wait_count, 0, "a changed executable neither stops nor answers");
+}
+
 #[test]
 fn tracing_does_not_change_a_run() {
     assert_eq!(run_seed(1, Verbosity::Silent), run_seed(1, Verbosity::Heartbeats));

@@ -250,7 +250,7 @@ impl Cluster {
                     || mismatch.has_other_replies && host.has_given_wrong_replies
             }
             FatalError::ReplayExceedsMemory { .. } => self.has_changed_logic(replica),
-            FatalError::UncheckedReplay { .. } => host.needs_consent,
+            FatalError::UncheckedReplay { last_op } => self.may_refuse_replay(replica, last_op),
             FatalError::Removed { epoch } => {
                 self.coverage.record_mark("host: Removed");
                 !self.protocol.log.epochs.get_membership(epoch).contains(replica)

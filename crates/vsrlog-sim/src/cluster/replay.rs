@@ -1,8 +1,9 @@
 //! Binaries with changed logic, and the check that their replay reaches neither a client nor the disk.
 
-use vsrlog_core::message::{ExecutableState, ReplayReport, ReplayStage};
+use vsrlog_core::entry::EntryKind;
+use vsrlog_core::message::{ExecutableState, Message, Payload, ReplayReport, ReplayStage};
 use vsrlog_core::storage::{StoredState, WriteOperation};
-use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_core::types::{OpNumber, ReplicaId, ReplicaSet};
 use vsrlog_core::{Action, ProtocolConfig, TraceEvent};
 
 use super::Cluster;
@@ -29,6 +30,7 @@ impl Host {
         if !has_changed_logic {
             config.accepted_replay_op = config.accepted_replay_op.max(self.accepted_replay_op);
         }
+        self.replaying_peers = ReplicaSet::default();
         self.has_consent = config.accepted_executable_op.max(config.accepted_replay_op)
             > stored.checkpoint.head.op.0;
         self.needs_consent = ![0, config.executable_id]
@@ -59,6 +61,32 @@ impl Cluster {
     /// Returns whether `replica` runs a changed executable without consent, and has not finished the check of its replay.
     pub(crate) fn is_executable_unaccepted(&self, replica: ReplicaId) -> bool {
         self.hosts[replica.to_index()].needs_consent && !self.is_executable_recorded(replica)
+    }
+
+    /// Records the sender of `message` if that is a heartbeat for `replica` with an unfinished check of a replay.
+    pub(super) fn record_replaying_peer(&mut self, replica: ReplicaId, message: &Message) {
+        if let Payload::Heartbeat(heartbeat) = &message.payload
+            && message.receiver == replica
+            && heartbeat.replay.stage != ReplayStage::Finished
+        {
+            self.hosts[replica.to_index()].replaying_peers.insert(message.sender);
+        }
+    }
+
+    /// Returns whether `replica` may stop with `UncheckedReplay` at `last_op`. Its executable must need the consent, a
+    /// request up to `last_op` must follow its checkpoint, and a replication quorum must have been checking a replay
+    /// during this boot. The last condition excludes a rolling upgrade.
+    pub(super) fn may_refuse_replay(&self, replica: ReplicaId, last_op: OpNumber) -> bool {
+        use EntryKind::{RefusedRequest, Request, Timer};
+        let (host, status) = (&self.hosts[replica.to_index()], self.get_status(replica));
+        let has_request = self.protocol.log.get_committed_log().iter().any(|header| {
+            (status.checkpoint.head.op + 1..=last_op).contains(&header.op)
+                && matches!(header.kind, Request | RefusedRequest | Timer)
+        });
+        let replaying_members = host.replaying_peers.iter().chain([replica]);
+        host.needs_consent
+            && has_request
+            && status.membership.find_replicated_value(replaying_members.map(|id| (id, true)))
     }
 
     /// Changed logic is reported as unchanged after its check, and on a directory that has never recorded an executable.

@@ -81,8 +81,20 @@ impl Driver {
     }
 
     /// If a replica of `group` waits with a changed executable instead of stopping, stops it, gives it the consent and
-    /// returns true. Guarantee 13 allows that wait only while no peer answers.
+    /// returns true. No replica of `group` may be ready. Guarantee 13 allows that wait only while a member is absent.
+    ///
+    /// With all members running, it is excused only if their checkpoints are at different ops. That is an open bug, which
+    /// seed 3539 meets. See "can wait instead of stopping" in `docs/known-issues.md`, and the test
+    /// `changed_executable_does_not_wait_beside_a_later_damaged_checkpoint`.
     pub(super) fn accept_waiting_executable(&mut self, group: &[ReplicaId]) -> bool {
+        let members = self.cluster.get_membership().get_members();
+        let has_absent_member = members.iter().any(|member| !group.contains(&member.id));
+        let get_checkpoint_op = |id: ReplicaId| self.cluster.get_status(id).checkpoint.head.op;
+        let has_other_checkpoint =
+            group.iter().any(|&id| get_checkpoint_op(id) != get_checkpoint_op(group[0]));
+        if !has_absent_member && !has_other_checkpoint {
+            return false;
+        }
         let replica = group.iter().find(|&&replica| self.cluster.is_executable_unaccepted(replica));
         let is_serving = group.iter().any(|&id| self.cluster.get_status(id).is_ready());
         let Some(&replica) = replica.filter(|_| !is_serving) else { return false };

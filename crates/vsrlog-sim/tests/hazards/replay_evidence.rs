@@ -5,7 +5,7 @@ use std::time::Duration;
 use vsrlog_core::message::RecoveryState;
 use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::{OpNumber, ReplicaId};
-use vsrlog_core::{TraceEvent, WaitReason};
+use vsrlog_core::{FatalError, TraceEvent, WaitReason};
 use vsrlog_sim::{
     A, B, C, CallOptions, ClientId, Cluster, ClusterOptions, HistoryOptions, Nondeterminism, Stage,
 };
@@ -612,4 +612,24 @@ fn erased_voters_do_not_wait_beside_the_only_checkpoint_if_they_compute_another_
         cluster.run_until(120 * SECOND, has_result),
         "every replica runs, and none answers or stops\n{cluster}"
     );
+}
+
+/// The stored record of the executable of most voters covers only the requests that the log of A had received.
+#[test]
+#[should_panic(expected = "the lagging voter does not answer")]
+fn lagging_voter_that_ran_the_executable_of_most_voters_starts_beside_a_changed_one() {
+    let (mut cluster, client) = start_with_large_state(3);
+    upgrade_in_turn(&mut cluster, client, &[A, B], UPGRADED_EXECUTABLE_ID);
+    cluster.run_for(SECOND / 10);
+    cluster.kill_replica(A);
+    cluster.commit_request(client);
+    cluster.run_for(SECOND / 10);
+    [B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+    cluster.run_for(SECOND);
+
+    restart_with_executable(&mut cluster, &[A, C], UPGRADED_EXECUTABLE_ID);
+    let has_answered = cluster.run_until(30 * SECOND, |cluster| is_ready(cluster, A));
+    let error = cluster.find_fatal_error(C);
+    assert!(has_answered || matches!(error, Some(FatalError::UncheckedReplay { .. })), "{cluster}");
+    assert!(has_answered, "the lagging voter does not answer\n{cluster}");
 }
