@@ -7,10 +7,31 @@ and the priority of the checkpoint thread.
 
 ## Method
 
-Each run was `fernhollow bench scenarios/mission.toml --max-duration-s 60`, from a release build, on a virtual machine with 32 AMD EPYC cores that ran nothing else.
-The two commits ran alternately. Every run verified its 9,152,000 transfers, and reached 148,800 transfers/s.
+Each run was `fernhollow bench scenarios/mission.toml` for the full 180 s, from a release build, with pinned cores. The virtual machine had 32 AMD EPYC cores and
+ran nothing else, but its host had other tenants. The disk was not written beforehand. The two commits ran alternately, in the order of the table.
+Every run verified its 27,360,000 transfers, reached 147,956 transfers/s, and had no view change.
 
 ## Results
+
+**Bold** values miss the bound of 10 ms. Steal is the processor time that the host withheld, in cores.
+
+| Pair | Commit | p50 (ms) | p99 (ms) | p99.9 (ms) | Longest gap (ms) | Steal | Busy cores of the replicas |
+|---|---|---|---|---|---|---|---|
+| 1 | e037aad9 (0.2.0) | 6.28 | **31.04** | 50.98 | 56 | 0.49 | 1.77 |
+| 1 | f129fdbf | 10.30 | **50.94** | 79.04 | 78 | 2.47 | 2.00 |
+| 2 | e037aad9 (0.2.0) | 7.52 | **22.09** | 32.61 | 30 | 0.87 | 1.80 |
+| 2 | f129fdbf | 7.56 | **24.75** | 44.03 | 70 | 0.26 | 1.73 |
+| 3 | e037aad9 (0.2.0) | 6.89 | **20.06** | 26.00 | 33 | 0.71 | 1.70 |
+| 3 | f129fdbf | 6.24 | 8.79 | 11.40 | 13 | 0.01 | 1.54 |
+
+The median p50 rose from 6.89 to 7.56 ms, and the median p99 from 22.1 to 24.8 ms. The newer commit has both the best run and the worst, which are also the runs with the
+least and the most steal. In pair 2 it had less steal than 0.2.0, and yet a higher p99. These runs therefore neither establish nor exclude a cost of about
+0.7 ms at the p50. [Four earlier pairs](sector-stamps.md#cost) with little steal gave 0.2 to 0.8 ms for the second write.
+
+## An earlier measurement
+
+Each run was `fernhollow bench scenarios/mission.toml --max-duration-s 60`, from a release build, on a virtual machine with 32 AMD EPYC cores that ran nothing else.
+The two commits ran alternately. Every run verified its 9,152,000 transfers, and reached 148,800 transfers/s.
 
 All times are in milliseconds, one per run.
 
