@@ -28,6 +28,22 @@ The median p50 rose from 6.89 to 7.56 ms, and the median p99 from 22.1 to 24.8 m
 least and the most steal. In pair 2 it had less steal than 0.2.0, and yet a higher p99. These runs therefore neither establish nor exclude a cost of about
 0.7 ms at the p50. [Four earlier pairs](sector-stamps.md#cost) with little steal gave 0.2 to 0.8 ms for the second write.
 
+## Four scenarios with faults
+
+Each scenario ran once at full size, with commit 2ce679bf and the default options, on another machine of that kind. Every run was verified, had no failed request,
+and sustained its rate. The harness did not pin the replicas in the first two. Release 0.2.0 did not run beside them, so these runs do not measure a cost.
+
+| Scenario | Result | p50 (ms) | p99 (ms) | Longest gap (ms) | Catch-up (s) | Steal |
+|---|---|---|---|---|---|---|
+| `backlog_view_change` | Passed, with 50,445 uncommitted ops and none dropped | 12.41 | 256.77 | 174 | 0.02 | 1.28 |
+| `far_behind` | Missed the p99 of 10 ms, and **had one checkpoint during the transfer, instead of two** | 11.16 | **60.51** | 72 | 40.5 | 0.67 |
+| `loss_30_failover` | Passed | 18.38 | 49.60 | 81 | 6.8 | 0.01 |
+| `corruption` | Missed the p99 of 50 ms | 14.74 | **1,425.41** | 296 | | 0.15 |
+
+`far_behind` missed the same two bounds before the fixes, with a p50 of 8.6 ms, a p99 of 50 ms, a gap of 12 ms and a catch-up in 36 s.
+The miss of `corruption` is new: a run of 30 s before the fixes had a p50 of 10.1 ms, a p99 of 35 ms and a gap of 34 ms. Its cause was not examined. At that rate, latency follows the
+shared disk, which was not written beforehand, but one run cannot exclude a regression.
+
 ## An earlier measurement
 
 Each run was `fernhollow bench scenarios/mission.toml --max-duration-s 60`, from a release build, on a virtual machine with 32 AMD EPYC cores that ran nothing else.
