@@ -37,6 +37,16 @@ fn every_promise_holds_under_every_fault() {
     }
 }
 
+/// With three spares, the fourth replacement adds a removed replica again.
+#[test]
+fn replacements_can_reuse_an_id() {
+    let output = run_audit(
+        "--seed 1 --duration-s 40 --transfers-per-s 2000 --accounts 2000 --fault-duration-ms 100 \
+         --checkpoint-interval-mib 1 --max-gap-ms 120000 --recovery-timeout-s 600 --faults replacement",
+    );
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
 #[test]
 fn planted_gap_is_found_and_its_logs_outlive_a_run_that_passes() {
     let directory = tempfile::tempdir().unwrap();

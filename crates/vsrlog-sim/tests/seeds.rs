@@ -74,6 +74,20 @@ fn changed_executable_does_not_wait_beside_a_later_damaged_checkpoint() {
     assert_eq!(wait_count, 0, "a changed executable neither stops nor answers");
 }
 
+/// The only copy of a chunk of the latest checkpoint is damaged, and the other voters have their whole logs.
+#[test]
+#[should_panic(expected = "no progress")]
+fn voters_with_whole_logs_continue_beside_a_later_damaged_checkpoint() {
+    assert_seeds_pass(20913, 1);
+}
+
+/// All members run without damage. Three have a recent checkpoint, and five wait for the check of an early one.
+#[test]
+#[should_panic(expected = "no progress")]
+fn replay_check_ends_if_most_members_have_an_early_checkpoint() {
+    assert_seeds_pass(22984, 1);
+}
+
 #[test]
 fn tracing_does_not_change_a_run() {
     assert_eq!(run_seed(1, Verbosity::Silent), run_seed(1, Verbosity::Heartbeats));

@@ -5,8 +5,9 @@
 
 use anyhow::{Context, Result};
 use fastrand::Rng;
+use vsrlog::certificates::{CertificateAuthority, Identity};
 use vsrlog::operator::MemberRole;
-use vsrlog::{ClientError, Membership, ReplicaId, Wait};
+use vsrlog::{ClientError, Config, Membership, ReplicaId, Wait};
 
 use super::{Fault, Scheduler, disk};
 use crate::print_event;
@@ -85,7 +86,20 @@ fn replace_voter(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
         |membership| !membership.contains(old.id),
         || scheduler.operator.remove_standby(old.id).wait(),
     )?;
-    scheduler.run_while_stopped(old, || disk::discard_directory(&old.data_directory, None))
+    scheduler.run_while_stopped(old, || {
+        replace_key(&scheduler.config, old.id)?;
+        disk::discard_directory(&old.data_directory, None)
+    })
+}
+
+/// The members revoke the key of a removed replica, so it needs a new one before it is added again.
+fn replace_key(config: &Config, id: ReplicaId) -> Result<()> {
+    let replica = &config.replicas[id.to_index()];
+    let issued = CertificateAuthority::load(&config.authority_certificate, &config.authority_key)?
+        .issue_certificate(&Identity::Replica(id))?;
+    std::fs::remove_file(&replica.certificate)?;
+    std::fs::remove_file(&replica.key)?;
+    Ok(issued.save(&replica.certificate, &replica.key)?)
 }
 
 fn change_voters(

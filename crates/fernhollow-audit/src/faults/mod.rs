@@ -118,6 +118,7 @@ pub(crate) enum Scope {
 pub(crate) struct Scheduler {
     run: Arc<Run>,
     options: FaultOptions,
+    config: Config,
     /// It bypasses the emulated network.
     operator: Client,
     injector: Injector,
@@ -192,6 +193,7 @@ impl Scheduler {
         let scheduler = Self {
             run,
             options,
+            config: config.clone(),
             operator,
             injector: Injector::new(Arc::new(processes), network),
             last_fault_id: AtomicUsize::new(NON_MEMBER_FAULT_ID),
