@@ -93,3 +93,6 @@ no block, so the run does not test the flush of a drive's cache.
 
 Thirteen local runs of 50 to 85 s, at 40,000 or 80,000 transfers/s, also drew link caps, MTU changes, late ids, wrong clocks and full disks, and passed. They had seven gaps of
 1.0 to 2.0 s. In one, the clients' entry point had a full disk, and forwarded their requests without replying. Each of the others followed a change of the primary while every replica could send only 40 Mbit/s, at which five copies of one batch of the backlog take half a second.
+
+At `a48c493f`, a run of 20 minutes on an overloaded machine aborted after 17, because of [a bug of the audit](bugs/final1-2-audit-reuses-revoked-key.md). It also had one gap of 3.6 s, while three
+replicas reported a stalled disk. A run of 480 s without replacements passed, with 23,497,192 transfers and a longest gap of 874 ms.

@@ -66,7 +66,22 @@ The scripts are expected to fail.
 | 18999; inferred from their parameters: 29199, 100849, 208399, 228549, 247749, 251199, 9001649 | A grant counts against the entry point's limit for two target latencies while its request is in transit. With 12 to 16 clients whose requests take about 0.3 s on their own links, and exceed two ranges, the goodput is 38% to 58% of those links' rate. By Little's law, such clients together get at most two ranges in each target latency, which is about 10 MB/s with the defaults. Counting a grant for one target latency would lift that, but would also grant more than a shared narrow link carries, which the entry point cannot tell apart. | `credit_saturates_the_narrow_links_of_many_clients`. `credit_uses_half_of_the_narrow_links_of_many_clients` limits the loss. |
 | 29300, 228814 | A sole voter beside demoted ones restarts with a clock that is ahead, and starts a view before it hears them. Log time follows that clock, although it is no majority of the configured voters. Guarantee 4 states this limit for a total outage. | `wrong_clocks_of_the_only_restarted_half_do_not_advance_log_time`, with three voters |
 
+## At a48c493f
+
+Of the first 45,000 seeds, six failed, and none on safety. Seeds 18999 and 29199 are listed above. The others are open hangs, and whether earlier commits have them is unknown.
+
+| Seeds | Final state, whose cause was not traced | Test, which is expected to fail |
+|---|---|---|
+| 10000, 13276, 20913 | The only copy of a chunk of the latest checkpoint is damaged. Other replicas have their whole logs, and wait for a transfer or for their replay check. That resembles 8020730 and 3539. | `voters_with_whole_logs_continue_beside_a_later_damaged_checkpoint` |
+| 22984 | All eight members run without damage. Three have a checkpoint at op 5163, and five one at op 5. All wait for their replay check. | `replay_check_ends_if_most_members_have_an_early_checkpoint` |
+
 ## Planted bugs
+
+All 204 planted bugs were caught: 153 at `80677673`, and 51 at `a48c493f`. The latter include each one in a file that changed between those commits.
+`replay-ignores-peer-checkpoint` survived its test at the first, and has a new one. The slowest needed 5,283, 6,788 and 6,838 seeds.
+At `80677673`, one seed with `heartbeats-stay-rare-under-loss` had not ended after 47 minutes of processor time. At `a48c493f`, that bug was caught after 201 seeds.
+
+### An earlier run
 
 Of 195 planted bugs, 191 ran at several commits from `89db5e66` on, with a limit of 2,000 seeds instead of 50,000, and 186 were caught. These five were not:
 `accept-answer-to-earlier-probe`, `entry-point-never-left`, `history-claims-uncopied-segments`, `overload-client-resends-queued-request` and
