@@ -31,6 +31,8 @@ pub struct Metrics {
     pub commit_gap_ms: f64,
     /// The median over faults of each one's longest gap.
     pub median_commit_gap_ms: Option<f64>,
+    /// The median over faults of each one's `longest_wait_ms`.
+    pub median_longest_wait_ms: Option<f64>,
     /// The longest time until the latency had returned to its level from before the faults.
     pub recovery_s: Option<f64>,
     /// Views started during the measured time.
@@ -100,6 +102,8 @@ pub struct FaultRow {
     pub end_s: f64,
     /// The longest gap until it had ended and the next fault started.
     pub commit_gap_ms: f64,
+    /// The longest latency of any request in the same interval.
+    pub longest_wait_ms: f64,
     /// The time until its replicas had caught up, if it was undone under load.
     pub catch_up_s: Option<f64>,
 }
@@ -251,11 +255,14 @@ impl fmt::Display for Report {
                 None => {}
             }
         }
-        for FaultRow { kind, replicas, start_s, end_s, commit_gap_ms, catch_up_s } in &self.faults {
-            let catch_up = catch_up_s.map(|seconds| format!(", caught up in {seconds:.2} s"));
+        for fault in &self.faults {
+            let FaultRow { kind, replicas, start_s, end_s, commit_gap_ms, longest_wait_ms, .. } =
+                fault;
+            let catch_up = fault.catch_up_s.map(|seconds| format!(", caught up in {seconds:.2} s"));
             writeln!(
                 formatter,
-                "{kind} {replicas:?} from {start_s:.2} to {end_s:.2} s: gap {commit_gap_ms:.1} ms{}",
+                "{kind} {replicas:?} from {start_s:.2} to {end_s:.2} s: gap {commit_gap_ms:.1} ms, \
+                 longest wait {longest_wait_ms:.1} ms{}",
                 catch_up.unwrap_or_default()
             )?;
         }

@@ -50,22 +50,46 @@ impl CommitGaps {
         self.0.extend(gap.filter(|gap| !gap.is_empty()));
     }
 
-    /// Returns the length of the longest gap that overlaps `window`. It includes any part before the
-    /// window, and none after it: the gap that a fault causes starts at the last reply before that
-    /// fault, and must not count for the previous one.
+    /// Returns the length of the longest gap that overlaps `window`, as [`find_longest`] counts it.
     pub(crate) fn get_longest(&self, window: Range<Duration>) -> Duration {
-        let gaps = self.0.iter().filter(|gap| gap.end > window.start && gap.start < window.end);
-        gaps.map(|gap| gap.end.min(window.end) - gap.start).max().unwrap_or_default()
+        find_longest(self.0.iter().cloned(), window)
     }
 
-    /// Returns the longest gap of each fault, from its start until it has ended and the next
-    /// fault starts.
+    /// Returns the longest gap in the window of each fault.
     pub(crate) fn get_longest_per_fault(&self, faults: &[Range<Duration>]) -> Vec<Duration> {
-        let get_gap = |fault: &Range<Duration>| {
-            let starts = faults.iter().map(|other| other.start);
-            let next_start = starts.filter(|&start| start > fault.start).min();
-            self.get_longest(fault.start..next_start.unwrap_or(Duration::MAX).max(fault.end))
-        };
-        faults.iter().map(get_gap).collect()
+        list_fault_windows(faults).map(|window| self.get_longest(window)).collect()
     }
+}
+
+/// Returns the longest latency of any request in the window of each fault. Unlike a gap, it does not end
+/// at the reply to another request, so it shows a fault that delays only some clients.
+pub(crate) fn find_longest_wait_per_fault(
+    timings: &[RequestTiming],
+    faults: &[Range<Duration>],
+) -> Vec<Duration> {
+    let waits = timings.iter().map(|timing| timing.intended..timing.completed);
+    list_fault_windows(faults).map(|window| find_longest(waits.clone(), window)).collect()
+}
+
+/// The window of a fault lasts from its start until it has ended and the next fault starts.
+fn list_fault_windows(faults: &[Range<Duration>]) -> impl Iterator<Item = Range<Duration>> {
+    faults.iter().map(|fault| {
+        let starts = faults.iter().map(|other| other.start);
+        let next_start = starts.filter(|&start| start > fault.start).min();
+        fault.start..next_start.unwrap_or(Duration::MAX).max(fault.end)
+    })
+}
+
+/// Returns the length of the longest of `intervals` that overlaps `window`. It includes any part before the
+/// window, and none after it: the interval that a fault prolongs starts before that fault, and must not
+/// count for the previous one.
+fn find_longest(
+    intervals: impl Iterator<Item = Range<Duration>>,
+    window: Range<Duration>,
+) -> Duration {
+    intervals
+        .filter(|interval| interval.end > window.start && interval.start < window.end)
+        .map(|interval| interval.end.min(window.end).saturating_sub(interval.start))
+        .max()
+        .unwrap_or_default()
 }

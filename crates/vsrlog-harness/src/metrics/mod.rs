@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::checkpoints::{
     CheckpointCounters, count_checkpoints, count_transfers, list_fetch_intervals,
 };
-pub(crate) use self::gaps::CommitGaps;
+pub(crate) use self::gaps::{CommitGaps, find_longest_wait_per_fault};
 pub(crate) use self::recovery::find_recovery_time;
 pub(crate) use self::replicas::{AcknowledgedOps, StatusSample, count_view_changes};
 

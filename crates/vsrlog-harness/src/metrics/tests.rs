@@ -107,6 +107,19 @@ fn gap_that_starts_just_before_a_fault_does_not_count_for_the_previous_fault() {
 }
 
 #[test]
+fn longest_wait_of_a_fault_does_not_end_at_replies_to_other_clients() {
+    let mut timings: Vec<_> =
+        (0..600).map(|step| create_timing(5 * step, 5 * step + 4, 1)).collect();
+    timings.extend(
+        [(100, 900), (998, 1078), (1999, 2030)].map(|(start, end)| create_timing(start, end, 1)),
+    );
+    timings.sort_by_key(|timing| timing.completed);
+    let faults = [1000, 2000].map(|start| ms(start)..ms(start + 10));
+    assert_eq!(CommitGaps::find(&timings, &[]).get_longest_per_fault(&faults), [ms(5), ms(5)]);
+    assert_eq!(find_longest_wait_per_fault(&timings, &faults), [ms(80), ms(31)]);
+}
+
+#[test]
 fn catch_up_needs_verification_and_recent_ops() {
     let timings: Vec<_> = (1..2000).map(|time| create_timing(time - 1, time, 1)).collect();
     let acknowledged = AcknowledgedOps::new(&timings);
