@@ -40,6 +40,7 @@ pub(super) fn release_memory_near_limit(limit_bytes: u64) {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct MemoryPlan {
     pub(super) chunk_copy_bytes: u64,
     /// See [`NetworkOptions::client_buffer_size`].

@@ -1,0 +1,115 @@
+//! Locks and opens the data directory of a starting replica.
+
+use std::sync::Arc;
+
+use vsrlog_core::FatalError;
+use vsrlog_core::history_store::TieredStore;
+use vsrlog_core::state_machine::StateMachine;
+use vsrlog_core::storage::StoredState;
+use vsrlog_storage::{
+    Disk, FileDisk, LogReader, LogWriter, ReplicaIdentity, Scrubber, SegmentPreparer, Storage,
+    StorageOptions,
+};
+
+use super::key_file::KeyFile;
+use super::paced_disk::PacedDisk;
+use super::start::StartContext;
+use super::{ReplicaError, ReplicaOptions, adoption, chunks, read_retry};
+use crate::Membership;
+use crate::store::CatchUp;
+
+/// The parts of an open data directory, which the workers take over.
+pub(super) struct Directory {
+    pub(super) disk: Arc<PacedDisk>,
+    pub(super) writer: LogWriter,
+    pub(super) reader: LogReader,
+    pub(super) preparer: SegmentPreparer,
+    pub(super) scrubber: Scrubber,
+    pub(super) store: Arc<TieredStore>,
+    pub(super) catch_up: Arc<CatchUp>,
+    pub(super) key_file: KeyFile,
+}
+
+/// Returns `None` for a missing directory. It has no other process, and is created only once the port is bound.
+pub(super) fn lock_existing_directory(
+    context: &StartContext<'_>,
+    options: &ReplicaOptions,
+) -> Result<Option<Arc<dyn Disk>>, ReplicaError> {
+    let directory = &context.get_replica_config().data_directory;
+    let mut disk = options.disk.clone();
+    if disk.is_none() && directory.exists() {
+        disk = Some(open_disk(context)?);
+    }
+    match crate::backup::find_retirement_marker(directory, context.config.cluster_id) {
+        Ok(Some(marker)) => Err(ReplicaError::Retired { marker }),
+        Ok(None) => Ok(disk),
+        Err(cause) => Err(context.lifecycle.convert_storage_error(cause)),
+    }
+}
+
+fn open_disk(context: &StartContext<'_>) -> Result<Arc<dyn Disk>, ReplicaError> {
+    match FileDisk::open(&context.get_replica_config().data_directory) {
+        Ok(disk) => Ok(Arc::new(disk)),
+        Err(cause) => Err(context.lifecycle.convert_storage_error(cause)),
+    }
+}
+
+/// Verifies the log after the checkpoint. `disk` is the result of [`lock_existing_directory`].
+pub(super) fn open_directory(
+    context: &StartContext<'_>,
+    disk: Option<Arc<dyn Disk>>,
+    options: &ReplicaOptions,
+    key_file: KeyFile,
+    state_machine: &mut impl StateMachine,
+) -> Result<(StoredState, Membership, Directory), ReplicaError> {
+    let StartContext { config, replica, state_machine_name: name, ref lifecycle, .. } = *context;
+    let (replica_config, membership) = (context.get_replica_config(), config.to_membership()?);
+    let to_error = |cause| lifecycle.convert_storage_error(cause);
+    let disk = disk.map_or_else(|| open_disk(context), Ok)?;
+    let disk = Arc::new(PacedDisk::new(disk, lifecycle, context.create_restore_pacer()));
+    let identity = ReplicaIdentity { cluster: config.cluster_id, replica, membership };
+    let state_machine_version = state_machine.get_version();
+    let storage_options = StorageOptions {
+        max_state_machine_version: state_machine_version,
+        max_rollback_tolerance: config.storage.get_max_stored_tolerance(),
+        state_machine: Some(name),
+        zone: Some(replica_config.zone),
+        defers_retained_log: true,
+        max_request_size: config.protocol.max_request_bytes as u64,
+        ..crate::storage_options::create_storage_options(&config.storage)
+    };
+    let open_storage = || {
+        adoption::check_unnamed_directory(
+            disk.clone(),
+            name,
+            state_machine,
+            options.adopt_directory,
+        )?;
+        Storage::open(disk.clone(), &identity, &storage_options)
+    };
+    let Storage { stored_state, membership, writer, reader, preparer, scrubber, chunks, segments } =
+        read_retry::retry_while_unreadable(read_retry::READ_RETRY_INTERVAL, open_storage)
+            .map_err(to_error)?;
+    key_file.keys.set_membership(&membership);
+    context.check_stored_state(&stored_state)?;
+    disk.stop_pacing();
+    let chunks = chunks::mirror_chunks(replica, chunks, context.memory_plan.chunk_copy_bytes);
+    let catch_up = Arc::default();
+    let store_lifecycle = Arc::clone(lifecycle);
+    let stop_replica = Arc::new(move |message| {
+        store_lifecycle.record_error(ReplicaError::Fatal(FatalError::Checkpoint(message)))
+    });
+    let chunks = crate::store::add_embedded_store(
+        chunks,
+        &replica_config.data_directory,
+        Arc::clone(&catch_up),
+        stop_replica,
+    );
+    let store =
+        TieredStore::open(chunks, segments, context.archive.clone().map(|objects| objects as _))
+            .map_err(|error| ReplicaError::Fatal(FatalError::Checkpoint(error.to_string())))?;
+    let store = Arc::new(store);
+    let directory =
+        Directory { disk, writer, reader, preparer, scrubber, store, catch_up, key_file };
+    Ok((stored_state, membership, directory))
+}

@@ -1,0 +1,292 @@
+//! The steps that start a replica: check the configuration, lock the directory, bind the port, open the directory,
+//! and start the workers.
+
+use std::sync::Arc;
+
+use vsrlog_core::memory::MemoryEstimator;
+use vsrlog_core::state_machine::StateMachine;
+use vsrlog_core::storage::{ExecutableRecord, StoredState};
+use vsrlog_core::types::{BootId, ReplicaId, StateMachineName};
+use vsrlog_core::{FatalError, ProtocolConfig};
+use vsrlog_transport::{
+    Credentials, PeerLoop, ReplicaEvent, ReplicaKeys, ReplicaTransport, ReplicaTransportConfig,
+};
+
+use super::affinity::ReservedProcessor;
+use super::chunks::{DiskLoad, Pacer};
+use super::key_file::KeyFile;
+use super::lifecycle::Lifecycle;
+use super::memory_plan::{MemoryPlan, find_memory_limit};
+use super::protocol_host::Event;
+use super::protocol_runner::ProtocolRunner;
+use super::record_file::{RecordFile, find_record_with_added_voters};
+use super::workers::{self, Network};
+use super::{Replica, ReplicaError, ReplicaOptions, directory, monitor, validator_id};
+use crate::Membership;
+use crate::clock::Clock;
+use crate::config::{Config, ConfigError, ReplicaConfig};
+use crate::objects::SegmentObjects;
+use crate::peer_addresses::PeerAddresses;
+
+/// What the steps of a start share.
+pub(super) struct StartContext<'a> {
+    pub(super) config: &'a Config,
+    pub(super) replica: ReplicaId,
+    pub(super) state_machine_name: StateMachineName,
+    /// That of `config`, within the memory limit, and with the properties of the state machine.
+    pub(super) protocol_config: ProtocolConfig,
+    pub(super) memory_limit: Option<u64>,
+    pub(super) memory_plan: MemoryPlan,
+    pub(super) lifecycle: Arc<Lifecycle>,
+    pub(super) disk_load: Arc<DiskLoad>,
+    pub(super) archive: Option<Arc<SegmentObjects>>,
+}
+
+/// The sans-I/O replica, before its first step.
+pub(super) struct Core {
+    pub(super) replica: vsrlog_core::Replica,
+    pub(super) clock: Clock,
+    pub(super) record_file: Option<RecordFile>,
+    /// The stored ops after the checkpoint.
+    pub(super) replayed_ops: std::ops::RangeInclusive<crate::OpNumber>,
+    pub(super) stored_commit: crate::OpNumber,
+}
+
+impl Replica {
+    /// Binds the replica's port, verifies its log after the checkpoint, starts its threads and returns. It blocks, and
+    /// needs no async runtime.
+    ///
+    /// `state_machine` must be in its initial state: the replica restores its latest checkpoint
+    /// into it and applies the log from there, after this call has returned. A missing or empty
+    /// data directory starts a replacement, which copies the state from its peers before it votes.
+    /// If the port or the directory is in use, or the directory is of another state machine, nothing on
+    /// disk is changed.
+    pub fn start<S: StateMachine + Send + 'static>(
+        config: &Config,
+        replica: ReplicaId,
+        options: ReplicaOptions,
+        mut state_machine: S,
+    ) -> Result<Self, ReplicaError> {
+        let context = StartContext::new(config, replica, &state_machine)?;
+        // The lock comes first, so that a second process never talks to the first one's peers.
+        let disk = directory::lock_existing_directory(&context, &options)?;
+        let key_file = KeyFile::load_keys(config, replica);
+        let network = start_network(&context, &key_file)?;
+        let (stored_state, membership, directory) =
+            directory::open_directory(&context, disk, &options, key_file, &mut state_machine)?;
+        let mut core = context.create_core(stored_state, membership, &options, &state_machine);
+        let writer = &directory.writer;
+        core.replica
+            .handle_log_preserved(writer.list_preserved_ops(), writer.list_unconfirmed_ops());
+        workers::start_workers(context, network, directory, core, state_machine)
+    }
+}
+
+impl<'a> StartContext<'a> {
+    /// Checks `config`, and changes nothing on disk.
+    fn new<S: StateMachine>(
+        config: &'a Config,
+        replica: ReplicaId,
+        state_machine: &S,
+    ) -> Result<Self, ReplicaError> {
+        let name = StateMachineName::new(S::get_name());
+        if name.is_empty() || name.to_text() != S::get_name() {
+            let (name, limit) = (S::get_name(), StateMachineName::MAX_SIZE);
+            let message = format!("the state machine's name {name:?} must have 1 to {limit} bytes");
+            return Err(ConfigError::InvalidValue(message).into());
+        }
+        config.to_membership()?;
+        config.check_cluster_id()?;
+        config.check_rollback_tolerance()?;
+        let Some(replica_config) = config.replicas.get(replica.to_index()) else {
+            let replica_count = config.replicas.len();
+            return Err(ReplicaError::UnknownReplica { replica, replica_count });
+        };
+        if replica_config.is_removed {
+            let message =
+                format!("replicas[{replica}].is_removed is true, so it cannot be started");
+            return Err(ConfigError::InvalidValue(message).into());
+        }
+        let archive = SegmentObjects::open_replica_archive(config)?;
+        let mut protocol_config = config.protocol.clone();
+        let memory_limit = find_memory_limit(config);
+        let memory_plan = MemoryPlan::new(memory_limit.unwrap_or(u64::MAX), &mut protocol_config);
+        protocol_config.checks_replay = !S::has_fixed_logic();
+        protocol_config.has_verified_logic = S::has_verified_logic();
+        protocol_config.counts_time_with_full_disks = S::get_name() == crate::PlainLog::get_name();
+        if protocol_config.checks_replay {
+            protocol_config.executable_id = *validator_id::EXECUTABLE_CHECKSUM;
+        }
+        config.storage.apply_to(&mut protocol_config);
+        protocol_config.history_budget_bytes =
+            config.archive.as_ref().map(|config| config.local_budget_mib << 20);
+        let disk_load = Arc::new(DiskLoad::default());
+        disk_load.set_last_required_op(state_machine.get_last_required_op());
+        Ok(Self {
+            config,
+            replica,
+            state_machine_name: name,
+            protocol_config,
+            memory_limit,
+            memory_plan,
+            lifecycle: Arc::new(Lifecycle::new(replica, replica_config.data_directory.clone())),
+            disk_load,
+            archive,
+        })
+    }
+
+    pub(super) fn get_replica_config(&self) -> &'a ReplicaConfig {
+        &self.config.replicas[self.replica.to_index()]
+    }
+
+    pub(super) fn create_restore_pacer(&self) -> Pacer {
+        Pacer::for_restore(self.config.storage.restore_rate_mib_s, &self.disk_load)
+    }
+
+    /// Fails if this executable must not continue from `stored_state`.
+    pub(super) fn check_stored_state(
+        &self,
+        stored_state: &StoredState,
+    ) -> Result<(), ReplicaError> {
+        let protocol_config = &self.protocol_config;
+        let (verdict, checkpoint) = (stored_state.durable_state.verdict, stored_state.checkpoint);
+        if let Some(divergence) = verdict.find_outvoted_checkpoint(checkpoint.head.op) {
+            return Err(ReplicaError::Fatal(FatalError::Diverged(divergence)));
+        }
+        if protocol_config.checks_replay {
+            let (executable, accepted_op) = (
+                stored_state.durable_state.executable,
+                crate::OpNumber(protocol_config.accepted_executable_op),
+            );
+            if executable.id != protocol_config.executable_id
+                && executable.restored_op > checkpoint.head.op.max(accepted_op)
+                && !protocol_config.has_verified_logic
+            {
+                let last_op = executable.restored_op;
+                return Err(match executable.id {
+                    ExecutableRecord::UNKNOWN_ID => ReplicaError::UnrecordedExecutable { last_op },
+                    _ => ReplicaError::OtherExecutable { last_op },
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn create_core<S: StateMachine>(
+        &self,
+        stored_state: StoredState,
+        membership: Membership,
+        options: &ReplicaOptions,
+        state_machine: &S,
+    ) -> Core {
+        let (config, replica, replica_config) =
+            (self.config, self.replica, self.get_replica_config());
+        if stored_state.durable_state.is_empty && stored_state.head.op.0 == 0 {
+            self.lifecycle.mark_as_replacement();
+        }
+        let directory = &replica_config.data_directory;
+        monitor::log_start(
+            replica,
+            directory,
+            &stored_state,
+            options.trust_disk,
+            self.memory_limit,
+        );
+        monitor::log_ignored_tolerance(replica, &membership, config.protocol.rollback_tolerance);
+        let record_file = RecordFile::open_configured(config, replica);
+        let restart_record =
+            find_record_with_added_voters(config, replica, &membership, options.trust_disk)
+                .or_else(|| record_file.as_ref()?.load_record());
+        let core_options = vsrlog_core::ReplicaOptions {
+            id: replica,
+            membership,
+            address: Some(replica_config.address.clone()),
+            configured_replicas: config.iter_replica_ids().collect(),
+            state_machine_version: state_machine.get_version(),
+            request_validator: state_machine
+                .get_request_validator()
+                .map(validator_id::identify_validator),
+            frees_space: S::frees_space,
+            memory_estimator: MemoryEstimator(S::estimate_request_memory),
+            config: self.protocol_config.clone(),
+            boot_id: BootId((crate::random::generate_unique_number() as u64).max(1)),
+            trust_disk: options.trust_disk,
+            restart_record,
+        };
+        let replayed_ops = stored_state.checkpoint.head.op + 1..=stored_state.head.op;
+        let stored_commit = stored_state.commit;
+        let mut clock = Clock::new();
+        let mut core = vsrlog_core::Replica::new(core_options, stored_state, clock.read_both());
+        // A heartbeat or a state transfer can precede the executor's first report.
+        core.handle_executor_event(vsrlog_core::executor::ExecutorEvent::LastRequiredOpChanged(
+            state_machine.get_last_required_op(),
+        ));
+        Core { replica: core, clock, record_file, replayed_ops, stored_commit }
+    }
+}
+
+/// Binds the port. Events accumulate until the event loop starts.
+fn start_network(context: &StartContext<'_>, key_file: &KeyFile) -> Result<Network, ReplicaError> {
+    let StartContext { config, replica, .. } = *context;
+    let reservation = config
+        .network
+        .pins_event_loop
+        .then(|| ReservedProcessor::reserve_for(replica))
+        .transpose()?;
+    let protocol = ProtocolRunner::new()?;
+    let peers = PeerAddresses::resolve_configured(config, Some(replica))?;
+    let (transport, peer_loop) = start_transport(
+        config,
+        &context.memory_plan,
+        context.state_machine_name,
+        &peers,
+        Arc::clone(&key_file.keys),
+        Arc::clone(&context.lifecycle),
+        Arc::clone(&protocol),
+    )?;
+    Ok(Network { transport: Arc::new(transport), peer_loop, protocol, peers, reservation })
+}
+
+fn start_transport(
+    config: &Config,
+    memory_plan: &MemoryPlan,
+    state_machine: StateMachineName,
+    peers: &PeerAddresses,
+    replica_keys: Arc<ReplicaKeys>,
+    lifecycle: Arc<Lifecycle>,
+    protocol: Arc<ProtocolRunner>,
+) -> Result<(ReplicaTransport, PeerLoop), ReplicaError> {
+    let replica = lifecycle.replica;
+    let paths = &config.replicas[replica.to_index()];
+    let credentials =
+        Credentials::load(&config.authority_certificate, &paths.certificate, &paths.key)
+            .map_err(|error| ReplicaError::Certificate(Arc::new(error)))?;
+    let addresses = peers.list_addresses();
+    let listen_address = config.resolve_listen_address(replica, &addresses)?;
+    let mut transport_config = ReplicaTransportConfig::new(
+        config.cluster_id,
+        replica,
+        listen_address,
+        addresses,
+        credentials,
+    );
+    config.network.apply_to(&mut transport_config.network);
+    transport_config.network.client_buffer_size = memory_plan.client_buffer_bytes;
+    transport_config.has_host_names = peers.has_host_names();
+    transport_config.replica_keys = replica_keys;
+    transport_config.state_machine = state_machine;
+    if let Some(count) = config.network.client_thread_count {
+        transport_config.client_thread_count = count;
+    }
+    let waker = protocol.waker.clone();
+    let sink = move |event| {
+        if let ReplicaEvent::ThreadPanicked { thread, message } = event {
+            return lifecycle.record_error(ReplicaError::ThreadPanic { thread, message });
+        }
+        lifecycle.check_link_event(&event);
+        monitor::log_link_event(replica, &event);
+        protocol.send_event(Event::Transport(event));
+    };
+    ReplicaTransport::start(transport_config, waker, sink)
+        .map_err(|error| ReplicaError::Transport(Arc::new(error)))
+}

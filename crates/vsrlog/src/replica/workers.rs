@@ -1,0 +1,296 @@
+//! Connects the protocol of a starting replica to its workers, and starts them.
+
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Mutex};
+
+use crossbeam_channel::bounded;
+use vsrlog_core::ExecutorCommand;
+use vsrlog_core::checkpoint::ChunkCommand;
+use vsrlog_core::history_store::{HistoryWorkerId, TieredStore};
+use vsrlog_core::state_machine::StateMachine;
+use vsrlog_core::storage::{ReadCommand, WriteCommand};
+use vsrlog_storage::{LogReader, LogWriter};
+use vsrlog_transport::{PeerLoop, ReplicaTransport, ThreadClass};
+
+use super::affinity::{ReservedProcessor, pin_current_thread};
+use super::checkpoint_threads::{self, CheckpointerCommand, HistoryRunner};
+use super::chunks::{self, Pacer, ReadPool, StoreContext};
+use super::client_output::ClientOutput;
+use super::directory::Directory;
+use super::lifecycle::ThreadGroup;
+use super::local_clients::LocalClients;
+use super::metrics::Observables;
+use super::paced_disk::PacedDisk;
+use super::protocol_host::ProtocolHost;
+use super::protocol_runner::ProtocolRunner;
+use super::query_threads::{self, QueryPool};
+use super::removal_notifications::RemovalNotifications;
+use super::retained_log::RetainedLogScan;
+use super::role_watcher::RolePublisher;
+use super::shared_status::SharedStatus;
+use super::start::{Core, StartContext};
+use super::{Replica, ReplicaError, apply_thread, monitor, peer_thread, storage_threads};
+use crate::OpNumber;
+use crate::peer_addresses::PeerAddresses;
+
+/// Protocol events that wait to be logged. Further ones are dropped.
+const MAX_TRACE_EVENT_COUNT: usize = 256;
+
+/// A bound port whose event loop does not run yet.
+pub(super) struct Network {
+    pub(super) transport: Arc<ReplicaTransport>,
+    pub(super) peer_loop: PeerLoop,
+    pub(super) protocol: Arc<ProtocolRunner>,
+    pub(super) peers: PeerAddresses,
+    pub(super) reservation: Option<ReservedProcessor>,
+}
+
+/// Each method starts the workers of one job, and returns the channel for their commands.
+struct WorkerBuilder<'a> {
+    context: &'a StartContext<'a>,
+    workers: ThreadGroup,
+    protocol: Arc<ProtocolRunner>,
+    status: Arc<SharedStatus>,
+    store: Arc<TieredStore>,
+}
+
+pub(super) fn start_workers(
+    context: StartContext<'_>,
+    network: Network,
+    directory: Directory,
+    core: Core,
+    state_machine: impl StateMachine + Send + 'static,
+) -> Result<Replica, ReplicaError> {
+    let Network { transport, peer_loop, protocol, peers, reservation } = network;
+    let Directory { disk, writer, reader, preparer, scrubber, store, catch_up, key_file } =
+        directory;
+    let StartContext { config, replica, memory_limit, ref lifecycle, ref disk_load, .. } = context;
+    let (role_publisher, role_watcher) = RolePublisher::new(&core.replica.get_status());
+    let health_timeout = context.protocol_config.get_health_timeout();
+    let status = Arc::new(SharedStatus::new(core.replica.get_status(), health_timeout));
+    let max_response_bytes = 4 * context.memory_plan.client_buffer_bytes;
+    let clients = ClientOutput::new(
+        LocalClients::new(replica, &protocol),
+        transport.clone(),
+        max_response_bytes,
+    );
+    let (local_clients, transport_counters) =
+        (Arc::downgrade(&clients.local_clients), transport.get_counters());
+
+    // After an error, the senders below are dropped before this waits for the workers, which ends them.
+    let workers = ThreadGroup::new(lifecycle);
+    let mut builder =
+        WorkerBuilder { context: &context, workers, protocol, status: Arc::clone(&status), store };
+    let writes = builder.start_writer(writer)?;
+    let reads = builder.start_reader(reader, &disk, core.replayed_ops, core.stored_commit)?;
+    let load = Arc::clone(disk_load);
+    builder.workers.spawn_storage_thread("maintain", ThreadClass::Compute, move |lifecycle| {
+        storage_threads::run_maintenance(lifecycle, &*disk, preparer, scrubber, key_file, &load)
+    })?;
+    let checkpointer_commands = builder.start_checkpointer()?;
+    let chunk_commands = builder.start_chunk_worker()?;
+    let history_runners = builder.create_history_runners()?;
+    builder.start_peer_tracking(peers, Arc::clone(&transport))?;
+    let (_start_guard, start_signal) = channel::<()>();
+    let executions = builder.start_executor(
+        state_machine,
+        clients.clone(),
+        checkpointer_commands.clone(),
+        start_signal,
+    )?;
+
+    let (trace_events, trace_receiver) = bounded(MAX_TRACE_EVENT_COUNT);
+    let (view_changes, view_change_receiver) = bounded(MAX_TRACE_EVENT_COUNT);
+    let host = ProtocolHost {
+        replica: core.replica,
+        clock: core.clock,
+        transport,
+        clients,
+        query_queues: Default::default(),
+        role_publisher,
+        record_file: core.record_file,
+        writes,
+        reads,
+        executions,
+        checkpointer_commands,
+        chunk_commands,
+        history_runners,
+        disk_load: Arc::clone(disk_load),
+        trace_events,
+        view_changes,
+        status: Arc::clone(&status),
+        next_status_time: Default::default(),
+        deferred_executions: Vec::new(),
+        next_report_time: Default::default(),
+    };
+    let (runner, loop_processor) =
+        (builder.protocol, reservation.as_ref().map(|processor| processor.index));
+    builder.workers.spawn_thread("protocol", ThreadClass::Interactive, move |lifecycle| {
+        loop_processor.into_iter().for_each(pin_current_thread);
+        runner.run_event_loop(lifecycle, host, peer_loop);
+        Ok(())
+    })?;
+
+    let (workers, monitored_status) = (builder.workers, Arc::clone(&status));
+    drop(builder.store);
+    let mut monitor = ThreadGroup::new(lifecycle);
+    monitor.spawn_thread("monitor", ThreadClass::Compute, move |lifecycle| {
+        monitor::run_monitor(
+            lifecycle,
+            workers,
+            &monitored_status,
+            &trace_receiver,
+            &view_change_receiver,
+            memory_limit,
+            &catch_up,
+        );
+        Ok(())
+    })?;
+    let lifecycle = Arc::clone(lifecycle);
+    Ok(Replica {
+        lifecycle: Arc::clone(&lifecycle),
+        observables: Arc::new(Observables { lifecycle, status, transport_counters }),
+        config: config.clone(),
+        state_machine: context.state_machine_name,
+        local_clients,
+        role_watcher,
+        _monitor: monitor,
+    })
+}
+
+impl WorkerBuilder<'_> {
+    fn start_writer(&mut self, writer: LogWriter) -> Result<Sender<WriteCommand>, ReplicaError> {
+        let (sender, commands) = channel();
+        let (runner, load) = (Arc::clone(&self.protocol), Arc::clone(&self.context.disk_load));
+        self.workers.spawn_storage_thread("wal", ThreadClass::Interactive, move |lifecycle| {
+            storage_threads::run_writer(lifecycle, writer, &commands, &runner, &load)
+        })?;
+        Ok(sender)
+    }
+
+    fn start_reader(
+        &mut self,
+        reader: LogReader,
+        disk: &Arc<PacedDisk>,
+        replayed_ops: std::ops::RangeInclusive<OpNumber>,
+        stored_commit: OpNumber,
+    ) -> Result<Sender<ReadCommand>, ReplicaError> {
+        let StartContext { config, lifecycle, disk_load, .. } = self.context;
+        let (sender, commands) = channel();
+        let pacer = Pacer::for_log_scan(config.storage.transfer_rate_mib_s, disk_load);
+        let scan = RetainedLogScan {
+            reader: reader.clone(),
+            disk: PacedDisk::new(disk.clone(), lifecycle, pacer).cancel_on_stop(),
+            status: Arc::clone(&self.status),
+            stored_commit,
+        };
+        let scan_queue = scan.start_scan(&mut self.workers, &self.protocol)?;
+        let (runner, load) = (Arc::clone(&self.protocol), Arc::clone(disk_load));
+        let pacers = storage_threads::ReadPacers {
+            pacer: Pacer::for_log_reads(config.storage.transfer_rate_mib_s, disk_load),
+            replay_pacer: self.context.create_restore_pacer(),
+            replayed_ops,
+        };
+        self.workers.spawn_storage_thread("read", ThreadClass::Compute, move |lifecycle| {
+            let (commands, scans) = (&commands, &scan_queue);
+            storage_threads::run_reader(lifecycle, reader, pacers, commands, scans, &runner, &load)
+        })?;
+        Ok(sender)
+    }
+
+    fn start_checkpointer(&mut self) -> Result<Sender<CheckpointerCommand>, ReplicaError> {
+        let (sender, commands) = channel();
+        let runner = Arc::clone(&self.protocol);
+        self.workers.spawn_thread("checkpoint", ThreadClass::Bulk, move |lifecycle| {
+            checkpoint_threads::run_checkpointer(lifecycle, &commands, &runner)
+        })?;
+        Ok(sender)
+    }
+
+    fn start_chunk_worker(&mut self) -> Result<Sender<ChunkCommand>, ReplicaError> {
+        let StartContext { config, disk_load, .. } = self.context;
+        let (sender, commands) = channel();
+        let (runner, store) = (Arc::clone(&self.protocol), Arc::clone(&self.store));
+        let pacer = Pacer::new(config.storage.transfer_rate_mib_s, disk_load);
+        self.workers.spawn_thread("chunk", ThreadClass::Bulk, move |lifecycle| {
+            checkpoint_threads::run_chunk_worker(lifecycle, &store, pacer, &commands, &runner);
+            Ok(())
+        })?;
+        Ok(sender)
+    }
+
+    fn create_history_runners(&mut self) -> Result<Vec<HistoryRunner>, ReplicaError> {
+        let StartContext { config, disk_load, archive, .. } = self.context;
+        if let Some(archive) = archive.clone() {
+            // The other threads are joined, and may be waiting for an archive that hangs.
+            self.workers.add_stop_action(move || archive.storage.cancel_calls());
+        }
+        let create_runner = |worker_id| {
+            let pacer = Pacer::new(config.storage.transfer_rate_mib_s, disk_load);
+            HistoryRunner::new(worker_id, &mut self.workers, &self.store, pacer, &self.protocol)
+        };
+        HistoryWorkerId::ALL.into_iter().map(create_runner).collect()
+    }
+
+    fn start_peer_tracking(
+        &mut self,
+        peers: PeerAddresses,
+        transport: Arc<ReplicaTransport>,
+    ) -> Result<(), ReplicaError> {
+        let status = Arc::clone(&self.status);
+        let notifications = RemovalNotifications::new(self.context.config);
+        self.workers.spawn_thread("peers", ThreadClass::Compute, move |lifecycle| {
+            peer_thread::follow_membership(lifecycle, peers, notifications, &status, &transport);
+            Ok(())
+        })
+    }
+
+    fn create_store_context(&mut self) -> Result<Arc<StoreContext>, ReplicaError> {
+        let StartContext { config, lifecycle, disk_load, .. } = self.context;
+        let thread_count = config.storage.chunk_read_thread_count;
+        let mut start_read_pool =
+            |class| ReadPool::new(lifecycle, &mut self.workers, class, thread_count);
+        let history_pacer = Pacer::for_log_reads(config.storage.transfer_rate_mib_s, disk_load);
+        Ok(Arc::new(StoreContext {
+            lifecycle: Arc::clone(lifecycle),
+            store: Arc::clone(&self.store),
+            protocol: Arc::clone(&self.protocol),
+            read_pool: start_read_pool(ThreadClass::Interactive)?,
+            cold_read_pool: start_read_pool(ThreadClass::Background)?,
+            remote_read_permits: chunks::RemotePermits::new(query_threads::MAX_REMOTE_THREAD_COUNT),
+            disk_load: Arc::clone(disk_load),
+            restore_pacer: Mutex::new(self.context.create_restore_pacer()),
+            history_pacer: Mutex::new(history_pacer),
+            checkpoint_rate_mib_s: config.storage.checkpoint_rate_mib_s,
+        }))
+    }
+
+    /// The executor begins when `start_signal` is closed.
+    fn start_executor(
+        &mut self,
+        state_machine: impl StateMachine + Send + 'static,
+        clients: ClientOutput,
+        checkpointer_commands: Sender<CheckpointerCommand>,
+        start_signal: Receiver<()>,
+    ) -> Result<Sender<ExecutorCommand>, ReplicaError> {
+        let (sender, commands) = channel();
+        let (store_context, memory_plan) =
+            (self.create_store_context()?, self.context.memory_plan.clone());
+        let query_pool = QueryPool::new(&mut self.workers, &clients, &self.protocol)?;
+        query_pool.limit_remote_reads(&store_context.remote_read_permits);
+        self.workers.spawn_thread("apply", ThreadClass::Compute, move |_| {
+            // A restore may take all threads that the limit allows, so it waits until `start` has returned.
+            let _ = start_signal.recv();
+            apply_thread::run_executor(
+                &store_context,
+                state_machine,
+                memory_plan,
+                &commands,
+                &checkpointer_commands,
+                &clients,
+                &query_pool,
+            )
+        })?;
+        Ok(sender)
+    }
+}
