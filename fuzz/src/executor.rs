@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{Checkpointer, MemoryChunkStore};
-use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
-use vsrlog_core::executor::Retry;
-use vsrlog_core::format::{CURRENT_FORMAT, FIRST_FORMAT, ViewParameters};
-use vsrlog_core::types::{
+use vsrlog_checkpoint::checkpoint::{Checkpointer, MemoryChunkStore};
+use vsrlog_executor::executor::Retry;
+use vsrlog_executor::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
+use vsrlog_format::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use vsrlog_format::format::{CURRENT_FORMAT, FIRST_FORMAT, ViewParameters};
+use vsrlog_format::types::{
     ClientAddress, ConnectionId, ReplicaId, RequestNumber, SessionId, Timestamp, View,
 };
-use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 use zerocopy::TryFromBytes;
 
 use crate::host::{ByteCounter, create_membership};

@@ -3,16 +3,17 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, Snapshot, capture_value};
-use vsrlog_core::checkpoint::{Checkpointer, ChunkWorker};
-use vsrlog_core::history_store::TieredStore;
-use vsrlog_core::message::Message;
-use vsrlog_core::quorum::{INITIAL_VERSION, Membership};
-use vsrlog_core::state_machine::{ApplyContext, StateMachine};
-use vsrlog_core::storage::DurableState;
-use vsrlog_core::types::{BootId, ClusterId, Epoch, ReplicaId};
-use vsrlog_core::{Action, Executor, ExecutorCommand, ExecutorOutput};
+use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointError, Snapshot, capture_value};
+use vsrlog_checkpoint::checkpoint::{Checkpointer, ChunkWorker};
+use vsrlog_checkpoint::history_store::TieredStore;
+use vsrlog_core::Action;
 use vsrlog_core::{Now, ProtocolConfig, Replica, ReplicaOptions};
+use vsrlog_executor::state_machine::{ApplyContext, StateMachine};
+use vsrlog_executor::{Executor, ExecutorCommand, ExecutorOutput};
+use vsrlog_format::message::Message;
+use vsrlog_format::quorum::{INITIAL_VERSION, Membership};
+use vsrlog_format::storage::DurableState;
+use vsrlog_format::types::{BootId, ClusterId, Epoch, ReplicaId};
 use vsrlog_storage::memory_disk::MemoryDisk;
 use vsrlog_storage::{ReplicaIdentity, Storage, StorageError, StorageOptions, format_directory};
 
@@ -73,7 +74,7 @@ impl From<StorageError> for Stopped {
     }
 }
 
-/// A message and its next hop, which is [`CLIENT`](vsrlog_core::message::CLIENT) for a client.
+/// A message and its next hop, which is [`CLIENT`](vsrlog_format::message::CLIENT) for a client.
 pub(crate) type Packet = (ReplicaId, Message);
 
 pub(crate) struct Host {

@@ -1,7 +1,7 @@
 //! Reads values from a fuzzer's input, which continues with zeros after its end.
 
-use vsrlog_core::entry::ENTRY_HEADER_SIZE;
-use vsrlog_core::types::Checksum;
+use vsrlog_format::entry::ENTRY_HEADER_SIZE;
+use vsrlog_format::types::Checksum;
 
 pub(crate) const CHECKSUM_SIZE: usize = size_of::<Checksum>();
 const ENTRY_BODY_CHECKSUM_OFFSET: usize = 32;

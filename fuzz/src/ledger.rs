@@ -14,9 +14,9 @@ use fernhollow::{
     Account, ExportedTransfer, Ledger, LedgerLimits, MAX_BATCH_SIZE, Transfer, TransferResult,
     compose_transfer_id,
 };
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointWriter, MemoryChunkStore};
-use vsrlog_core::state_machine::{ApplyContext, StateMachine, answer_query, apply_request};
-use vsrlog_core::types::{OpNumber, Timestamp};
+use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointWriter, MemoryChunkStore};
+use vsrlog_executor::state_machine::{ApplyContext, StateMachine, answer_query, apply_request};
+use vsrlog_format::types::{OpNumber, Timestamp};
 
 use crate::input::{Input, read_u32};
 use crate::limit_allocation;

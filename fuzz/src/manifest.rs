@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::{
+use vsrlog_checkpoint::checkpoint::{
     Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore, MAX_CHUNK_SIZE, Manifest,
     MemoryChunkStore,
 };
@@ -21,7 +21,7 @@ static ORIGINAL: LazyLock<(ChunkId, [Bytes; 2])> = LazyLock::new(|| {
     writer
         .write_value_with_comparison(
             &"value".to_owned(),
-            vsrlog_core::checkpoint::StateComparison::UnorderedValue,
+            vsrlog_checkpoint::checkpoint::StateComparison::UnorderedValue,
         )
         .unwrap();
     [0, 1, u128::MAX].into_iter().for_each(|key| writer.write_chunk(key, b"chunk").unwrap());

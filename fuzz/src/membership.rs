@@ -2,13 +2,13 @@
 //! as in `Membership`, `MembershipNotification`, a `Reconfigure` entry and the superblock, and an operator's
 //! command with its result.
 
-use vsrlog_core::operator::{
+use vsrlog_format::operator::{
     MembershipChange, OperatorCommand, decode_command, decode_result, encode_command,
 };
-use vsrlog_core::quorum::{
+use vsrlog_format::quorum::{
     FirstView, MAX_REPLICA_COUNT, MAX_VOTER_COUNT, Member, MemberRole, Membership, MembershipRecord,
 };
-use vsrlog_core::types::{Epoch, ReplicaId, View};
+use vsrlog_format::types::{Epoch, ReplicaId, View};
 
 use crate::input::Input;
 use crate::limit_allocation;

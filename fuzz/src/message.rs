@@ -1,9 +1,9 @@
 //! Messages. The offsets are those of `docs/wire-format.md`.
 
 use bytes::Bytes;
-use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
-use vsrlog_core::message::{CLIENT, HEADER_SIZE, Message, PROTOCOL_VERSION, Payload, Prepare};
-use vsrlog_core::types::Checksum;
+use vsrlog_format::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use vsrlog_format::message::{CLIENT, HEADER_SIZE, Message, PROTOCOL_VERSION, Payload, Prepare};
+use vsrlog_format::types::Checksum;
 use zerocopy::IntoBytes;
 
 use crate::host::CLUSTER;

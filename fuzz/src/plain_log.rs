@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use vsrlog::{PlainLog, Position};
+use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointWriter, MemoryChunkStore};
 use vsrlog_client::plain_log::format::{
     Frame, Query, Request, Response, decode_message, encode_message, encode_size, take_record,
 };
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointWriter, MemoryChunkStore};
-use vsrlog_core::state_machine::{ApplyContext, StateMachine, answer_query, apply_request};
-use vsrlog_core::types::{OpNumber, Timestamp};
+use vsrlog_executor::state_machine::{ApplyContext, StateMachine, answer_query, apply_request};
+use vsrlog_format::types::{OpNumber, Timestamp};
 
 use crate::input::Input;
 use crate::limit_allocation;

@@ -7,16 +7,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use vsrlog_core::Now;
-use vsrlog_core::client::{
+use vsrlog_client_core::{
     Client, ClientAction, ClientConfig, PollKind, PollRequest, RandomSource, ReadTarget,
 };
-use vsrlog_core::entry::Body;
-use vsrlog_core::message::{CLIENT, Message, TrafficClass};
-use vsrlog_core::operator::{MembershipChange, OperatorCommand, encode_command};
-use vsrlog_core::quorum::MemberRole;
-use vsrlog_core::types::{ClientAddress, ClientIdentity, ConnectionId, Instant};
-use vsrlog_core::types::{OpNumber, ReplicaId, Timestamp};
+use vsrlog_core::Now;
+use vsrlog_format::entry::Body;
+use vsrlog_format::message::{CLIENT, Message, TrafficClass};
+use vsrlog_format::operator::{MembershipChange, OperatorCommand, encode_command};
+use vsrlog_format::quorum::MemberRole;
+use vsrlog_format::types::{ClientAddress, ClientIdentity, ConnectionId, Instant};
+use vsrlog_format::types::{OpNumber, ReplicaId, Timestamp};
 use vsrlog_storage::memory_disk::MemoryDisk;
 
 use crate::host::{CLUSTER, Host, Packet, REPLICA_COUNT, create_membership, format_disk};

@@ -5,11 +5,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, LazyLock};
 
-use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkId};
-use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::storage::{DurableState, ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
-use vsrlog_core::types::{Checksum, Epoch, OpNumber, ReplicaId, View};
+use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, ChunkId};
+use vsrlog_format::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::storage::{
+    DurableState, ReadCommand, ReadOutcome, WriteCommand, WriteOperation,
+};
+use vsrlog_format::types::{Checksum, Epoch, OpNumber, ReplicaId, View};
 use vsrlog_storage::memory_disk::{MemoryDisk, SECTOR_SIZE};
 use vsrlog_storage::{
     BLOCK_SIZE, Block, Disk, ReplicaIdentity, SUPERBLOCK_FILE_NAMES, Storage, StorageError,

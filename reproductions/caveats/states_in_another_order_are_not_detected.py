@@ -14,7 +14,7 @@ from pathlib import Path
 from fixture import IS_CONTROL, ProductFault, SetupError, create_service, join_path, run_test
 
 SNAPSHOT_SOURCE = """
-use vsrlog_core::checkpoint::*;
+use vsrlog_checkpoint::checkpoint::*;
 pub fn capture(ids: Vec<u64>) -> Box<dyn Snapshot> { SNAPSHOT }
 """
 SNAPSHOT_TEMPLATES = [
@@ -26,11 +26,11 @@ SNAPSHOT_TEMPLATES = [
 def compile_snapshot(snapshot: str) -> subprocess.CompletedProcess[str]:
     """Check the types of snapshot against the last build of the library."""
     library_directory = Path(os.environ["BIN_DIR"], "deps")
-    library_paths = library_directory.glob("libvsrlog_core-*.rlib")
+    library_paths = library_directory.glob("libvsrlog_checkpoint-*.rlib")
     library_path = max(library_paths, key=lambda path: path.stat().st_mtime)
     command = ["rustc", "-", "--edition=2024", "--crate-type=lib", "--emit=metadata"]
     command += ["-o", join_path("snapshot.rmeta"), f"-Ldependency={library_directory}"]
-    command += [f"--extern=vsrlog_core={library_path}"]
+    command += [f"--extern=vsrlog_checkpoint={library_path}"]
     source = SNAPSHOT_SOURCE.replace("SNAPSHOT", snapshot)
     return subprocess.run(command, input=source, capture_output=True, text=True, check=False)
 

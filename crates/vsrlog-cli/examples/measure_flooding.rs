@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use flooder::{Flooder, Received, create_append};
 use rustix::process::{Pid, Signal, kill_process};
 use vsrlog::{Client, Config, ReplicaId};
-use vsrlog_core::entry::Body;
-use vsrlog_core::message::{Payload, Read};
+use vsrlog_format::entry::Body;
+use vsrlog_format::message::{Payload, Read};
 
 const MODES: [&str; 5] = ["none", "large requests", "small requests", "never reads", "stalls"];
 const START_TIME: Duration = Duration::from_millis(700);

@@ -14,7 +14,7 @@ use vsrlog::testing::Rng;
 use vsrlog::{
     ApplyContext, Checkpoint, CheckpointWriter, OpNumber, StateMachine, Timestamp, encode_input,
 };
-use vsrlog_core::checkpoint::{ExternalChunkStore, MemoryChunkStore};
+use vsrlog_checkpoint::checkpoint::{ExternalChunkStore, MemoryChunkStore};
 
 /// The initial keys are even.
 const VALUES: Table<u64, String> = Table::new(0);

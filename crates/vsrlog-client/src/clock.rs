@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::time::{ClockId, Timespec, clock_gettime};
-use vsrlog_core::types::{Instant, Timestamp};
+use vsrlog_format::types::{Instant, Timestamp};
 
 #[cfg(target_os = "linux")]
 const BOOT_CLOCK_ID: ClockId = ClockId::Boottime;

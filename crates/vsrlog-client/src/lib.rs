@@ -23,9 +23,9 @@ pub mod plain_log;
 pub mod random;
 
 pub use bytes::Bytes;
-pub use vsrlog_core::client::{CallError, Execution, Reply};
-pub use vsrlog_core::typed::{TypedInterface, TypedStateMachine};
-pub use vsrlog_core::types::{OpNumber, ReplicaId, Timestamp};
+pub use vsrlog_client_core::{CallError, Execution, Reply};
+pub use vsrlog_executor::typed::{TypedInterface, TypedStateMachine};
+pub use vsrlog_format::types::{OpNumber, ReplicaId, Timestamp};
 
 #[doc(hidden)]
 pub use crate::client::RollbackCheck;
@@ -53,7 +53,7 @@ pub use crate::{
 
 /// The encoding of a [`TypedStateMachine`]'s calls, for code that handles them as bytes.
 pub mod encoding {
-    pub use vsrlog_core::typed::{
+    pub use vsrlog_executor::typed::{
         decode_input, decode_output, decode_unchanged_input, encode_input,
     };
 }
@@ -61,9 +61,9 @@ pub mod encoding {
 /// The causes within the errors of clients and replicas.
 pub mod errors {
     pub use vsrlog_core::FatalError;
-    pub use vsrlog_core::message::RejectionReason;
-    pub use vsrlog_core::state_machine::UnsupportedVersion;
-    pub use vsrlog_core::typed::EncodingError;
+    pub use vsrlog_executor::state_machine::UnsupportedVersion;
+    pub use vsrlog_executor::typed::EncodingError;
+    pub use vsrlog_format::message::RejectionReason;
     pub use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
     pub use crate::config::ConfigError;
@@ -71,7 +71,7 @@ pub mod errors {
 
 /// The identifiers of clusters, state machines, callers and sessions.
 pub mod identity {
-    pub use vsrlog_core::types::{
+    pub use vsrlog_format::types::{
         ClientIdentity, ClientRole, ClusterId, SessionId, StateMachineName,
     };
 }
@@ -83,26 +83,29 @@ pub mod calls {
 
 /// The membership of a cluster, and the errors of an operator's calls.
 pub mod operator {
-    pub use vsrlog_core::operator::{ChangeRefusal, OperatorError};
-    pub use vsrlog_core::quorum::{Durability, InvalidMembership, Member, MemberRole, Membership};
+    pub use vsrlog_format::operator::{ChangeRefusal, OperatorError};
+    pub use vsrlog_format::quorum::{
+        Durability, InvalidMembership, Member, MemberRole, Membership,
+    };
 }
 
 /// A replica's status with the types of its fields, and the counters of the transport.
 pub mod status {
-    pub use vsrlog_core::history_store::HistoryStatus;
-    pub use vsrlog_core::message::{RecoveryState as Standing, Role, ViewChangeReason};
-    pub use vsrlog_core::types::{BootId, Checksum, Epoch, View};
+    pub use vsrlog_checkpoint::history_store::HistoryStatus;
     pub use vsrlog_core::{
-        CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, Divergence, LibraryVersions,
-        ReplicaStatus, TransferProgress, WaitReason,
+        CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, LibraryVersions, ReplicaStatus,
+        TransferProgress, WaitReason,
     };
+    pub use vsrlog_format::message::{RecoveryState as Standing, Role, ViewChangeReason};
+    pub use vsrlog_format::types::{BootId, Checksum, Epoch, View};
+    pub use vsrlog_format::verdict::Divergence;
     pub use vsrlog_transport::TransportStatistics;
 }
 
 /// The settings within a [`Config`] and [`ClientOptions`].
 pub mod tuning {
+    pub use vsrlog_client_core::ClientConfig;
     pub use vsrlog_core::ProtocolConfig;
-    pub use vsrlog_core::client::ClientConfig;
     pub use vsrlog_transport::CongestionControl;
 
     pub use crate::config::{

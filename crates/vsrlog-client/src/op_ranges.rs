@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use vsrlog_core::types::OpNumber;
+use vsrlog_format::types::OpNumber;
 
 /// Parses `OP` or `FIRST-LAST`.
 pub fn parse_op_range(text: &str) -> Result<RangeInclusive<OpNumber>, String> {

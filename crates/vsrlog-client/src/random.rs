@@ -2,7 +2,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use vsrlog_core::types::Checksum;
+use vsrlog_format::types::Checksum;
 
 /// Asks the operating system for 128 random bits. A generator in the process, such as that of
 /// `rand::random`, gives the same numbers to all children of a `fork`.

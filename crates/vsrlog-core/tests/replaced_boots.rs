@@ -3,13 +3,14 @@
 
 use std::collections::VecDeque;
 
-use vsrlog_core::message::{CLIENT, Commit, Message, Payload, RecoveryState, Register, Role};
-use vsrlog_core::quorum::{INITIAL_VERSION, Membership};
-use vsrlog_core::storage::{StoredState, WriteOperation};
-use vsrlog_core::types::{
+use vsrlog_core::{Action, Now, Replica, ReplicaOptions, ReplicaStatus};
+use vsrlog_executor::ExecutorEvent;
+use vsrlog_format::message::{CLIENT, Commit, Message, Payload, RecoveryState, Register, Role};
+use vsrlog_format::quorum::{INITIAL_VERSION, Membership};
+use vsrlog_format::storage::{StoredState, WriteOperation};
+use vsrlog_format::types::{
     BootId, ClientAddress, ConnectionId, Epoch, Instant, ReplicaId, Timestamp,
 };
-use vsrlog_core::{Action, ExecutorEvent, Now, Replica, ReplicaOptions, ReplicaStatus};
 
 /// Indexes of processes. `NEW` replaces `OLD`.
 const PRIMARY: usize = 0;

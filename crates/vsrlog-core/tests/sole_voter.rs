@@ -1,11 +1,11 @@
 //! One or two restarted voters check that their membership is current. The simulator has no configuration
 //! files. The disks here sync at once, and nothing is executed.
 
-use vsrlog_core::message::{Payload, RecoveryState, Role};
-use vsrlog_core::quorum::{INITIAL_VERSION, Member, MemberRole, Membership};
-use vsrlog_core::storage::{DurableState, StoredState, WriteOperation};
-use vsrlog_core::types::{BootId, Epoch, Instant, ReplicaId, Timestamp};
 use vsrlog_core::{Action, FatalError, Now, Replica, ReplicaOptions, WaitReason};
+use vsrlog_format::message::{Payload, RecoveryState, Role};
+use vsrlog_format::quorum::{INITIAL_VERSION, Member, MemberRole, Membership};
+use vsrlog_format::storage::{DurableState, StoredState, WriteOperation};
+use vsrlog_format::types::{BootId, Epoch, Instant, ReplicaId, Timestamp};
 
 use MemberRole::{Standby, Voter};
 

@@ -8,8 +8,8 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use vsrlog_core::entry::Entry;
-use vsrlog_core::types::Checksum;
+use vsrlog_format::entry::Entry;
+use vsrlog_format::types::Checksum;
 use vsrlog_harness::records::{
     Account, Acknowledgement, Batch, ClientHistory, ReplicaState, Transfer,
 };

@@ -311,7 +311,7 @@ pub struct ReplicaState {
     /// The op number of the replica's last entry.
     pub head_op: u64,
     /// The checksum of that entry, which identifies the whole log.
-    pub head_checksum: vsrlog_core::types::Checksum,
+    pub head_checksum: vsrlog_format::types::Checksum,
     /// The replica's own summary.
     pub summary: Summary,
     /// Accounts read from this replica, which check its stored balances apart from its digest.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use vsrlog_core::ProtocolConfig;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_sim::{Cluster, ClusterOptions, HostDelays};
 
 const DURATION_S: u64 = 3_600;

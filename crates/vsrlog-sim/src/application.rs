@@ -15,18 +15,18 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::{
+use vsrlog_checkpoint::checkpoint::{
     Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore, ExternalChunkStore,
     MemoryChunkStore,
 };
-use vsrlog_core::client::{CallError, Reply};
-use vsrlog_core::state_machine::{
+use vsrlog_client_core::workload::{Rng, Workload};
+use vsrlog_client_core::{CallError, Reply};
+use vsrlog_executor::state_machine::{
     ApplyContext, Prepared, StateMachine, answer_query, apply_request,
 };
-use vsrlog_core::store::MemoryStore;
-use vsrlog_core::timer::Deadline;
-use vsrlog_core::types::ReplicaId;
-use vsrlog_core::workload::{Rng, Workload};
+use vsrlog_executor::timer::Deadline;
+use vsrlog_format::types::ReplicaId;
+use vsrlog_store::MemoryStore;
 
 use crate::checker::history::CallKind;
 use crate::cluster::POLL_CALL;

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use vsrlog_core::checkpoint::block::decode_block;
-use vsrlog_core::history_store::{Archive, ArchiveError, SegmentId};
+use vsrlog_checkpoint::checkpoint::block::decode_block;
+use vsrlog_checkpoint::history_store::{Archive, ArchiveError, SegmentId};
 
 use crate::random::RngExt;
 

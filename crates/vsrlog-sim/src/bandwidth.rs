@@ -8,8 +8,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use vsrlog_core::message::{Message, Payload, TrafficClass};
-use vsrlog_core::types::Instant;
+use vsrlog_format::message::{Message, Payload, TrafficClass};
+use vsrlog_format::types::Instant;
 
 use crate::network::{Node, Packet};
 

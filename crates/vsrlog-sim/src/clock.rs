@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vsrlog_core::types::{Instant, Timestamp};
+use vsrlog_format::types::{Instant, Timestamp};
 
 /// The wall-clock time at which every simulation starts: January 2027.
 const START_WALL_TIME_NS: u64 = 1_800_000_000_000_000_000;

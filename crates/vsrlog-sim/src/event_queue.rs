@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
-use vsrlog_core::types::Instant;
+use vsrlog_format::types::Instant;
 
 struct Scheduled<T> {
     key: (Instant, u64),

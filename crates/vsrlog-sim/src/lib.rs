@@ -50,7 +50,7 @@ pub use network::{ClientId, LinkState, MAX_CLIENT_COUNT, NetworkOptions, Node, P
 pub use records::HistoryOptions;
 pub use runner::{Failure, Summary, check_seed, check_seeds};
 pub use state_machine::{CallId, ChangedLogic, MIN_PAYLOAD_SIZE, Nondeterminism, State};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::types::ReplicaId;
 
 /// Replica 0, in the first of the default zones. The primary of view 1.
 pub const A: ReplicaId = ReplicaId(0);

@@ -7,9 +7,9 @@ use std::fmt;
 use std::time::Duration;
 
 use fastrand::Rng;
-use vsrlog_core::message::{Message, TrafficClass};
-use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::types::{ClusterId, Instant, ReplicaId};
+use vsrlog_format::message::{Message, TrafficClass};
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::{ClusterId, Instant, ReplicaId};
 
 use crate::random::RngExt;
 

@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter};
-use vsrlog_core::history_store::{History, HistoryLimits};
+use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter};
+use vsrlog_checkpoint::history_store::{History, HistoryLimits};
 
 /// How the state machine uses the history.
 #[derive(Clone, Copy, Debug)]

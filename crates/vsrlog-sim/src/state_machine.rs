@@ -12,15 +12,15 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
-use vsrlog_core::checkpoint::{
+use vsrlog_checkpoint::checkpoint::{
     Checkpoint, CheckpointError, CheckpointWriter, ChunkId, Snapshot, StateComparison,
 };
-use vsrlog_core::state_machine::{
+use vsrlog_executor::state_machine::{
     ApplyContext, PrefetchJob, Prepared, ReadJob, RequestSelector, StateMachine,
 };
-use vsrlog_core::timer::Deadline;
-use vsrlog_core::types::ReplicaId;
-use vsrlog_core::types::{Checksum, OpNumber};
+use vsrlog_executor::timer::Deadline;
+use vsrlog_format::types::ReplicaId;
+use vsrlog_format::types::{Checksum, OpNumber};
 
 use crate::application::{Application, ApplicationInstance};
 use crate::cluster::CallOptions;

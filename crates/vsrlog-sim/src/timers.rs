@@ -4,9 +4,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter};
-use vsrlog_core::state_machine::ApplyContext;
-use vsrlog_core::timer::Deadline;
+use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter};
+use vsrlog_executor::state_machine::ApplyContext;
+use vsrlog_executor::timer::Deadline;
 
 const CHUNK_KEY: u128 = u128::MAX - 2;
 /// A further timer cancels the earliest, whose entry may be in the log already.

@@ -2,8 +2,8 @@
 //! more rollbacks than the guarantees cover. `src/checker/tests.rs` covers the remaining rules.
 
 use vsrlog_core::ProtocolConfig;
-use vsrlog_core::message::{Message, Payload, PrepareOk, ReadIndex};
-use vsrlog_core::types::{Epoch, OpNumber, ReplicaId, View};
+use vsrlog_format::message::{Message, Payload, PrepareOk, ReadIndex};
+use vsrlog_format::types::{Epoch, OpNumber, ReplicaId, View};
 use vsrlog_sim::{A, B, BootFailure, C, Cluster, ClusterOptions, Packet};
 use vsrlog_storage::Disk;
 use vsrlog_storage::memory_disk::MemoryDisk;

@@ -1,6 +1,7 @@
 //! Scripts that exercise the simulator's interface for checkpoints, and show how to write one.
 
-use vsrlog_core::{Divergence, FatalError, TraceEvent, WaitReason};
+use vsrlog_core::{FatalError, TraceEvent, WaitReason};
+use vsrlog_format::verdict::Divergence;
 use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, Nondeterminism, Stage};
 use vsrlog_storage::SUPERBLOCK_FILE_NAMES;
 

@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use vsrlog_core::message::Payload;
-use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::{ProtocolConfig, TraceEvent, WaitReason};
+use vsrlog_format::message::Payload;
+use vsrlog_format::operator::OperatorCommand;
 use vsrlog_sim::{
     A, B, C, Cluster, ClusterOptions, D, DiskFaults, E, Nondeterminism, Stage, get_true_wall_time,
 };
@@ -154,7 +154,7 @@ fn wrong_replica_and_its_copy_do_not_outvote_the_correct_one() {
 
     cluster.restore_links();
     let (op, command) =
-        (cluster.get_commit(), vsrlog_core::operator::OperatorCommand::TakeCheckpoint);
+        (cluster.get_commit(), vsrlog_format::operator::OperatorCommand::TakeCheckpoint);
     cluster.send_operator_command(client, cluster.find_primary().unwrap(), &command);
     cluster.wait_until(|cluster| {
         [A, B, C].iter().all(|&id| cluster.get_status(id).checkpoint.head.op > op)

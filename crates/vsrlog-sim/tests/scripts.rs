@@ -1,8 +1,8 @@
 //! Scripts that exercise the simulator's interface, and show how to write one.
 
 use vsrlog_core::TraceEvent;
-use vsrlog_core::message::{Payload, RecoveryState};
-use vsrlog_core::types::View;
+use vsrlog_format::message::{Payload, RecoveryState};
+use vsrlog_format::types::View;
 use vsrlog_sim::{A, B, C, ClientLocation, Cluster, ClusterOptions, D, E, F, Stage};
 
 #[test]

@@ -10,11 +10,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use vsrlog_core::checkpoint::CheckpointDescriptor;
-use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
-use vsrlog_core::types::{Epoch, ReplicaId, Timestamp, View};
+use vsrlog_checkpoint::checkpoint::CheckpointDescriptor;
+use vsrlog_format::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::storage::{DurableState, WriteCommand, WriteOperation};
+use vsrlog_format::types::{Epoch, ReplicaId, Timestamp, View};
 use vsrlog_storage::{FileDisk, LogIterator, LogWriter, ReplicaIdentity, Storage, StorageOptions};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;

@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use fastrand::Rng;
-use vsrlog_core::checkpoint::{ChunkId, ChunkStore};
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::{Epoch, ReplicaId};
+use vsrlog_checkpoint::checkpoint::{ChunkId, ChunkStore};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::{Epoch, ReplicaId};
 use vsrlog_storage::memory_disk::MemoryDisk;
 use vsrlog_storage::{
     Block, CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, Disk, DiskChunkStore, FileDisk,

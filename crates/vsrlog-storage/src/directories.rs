@@ -12,7 +12,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{XattrFlags, getxattr, setxattr};
-use vsrlog_core::types::Checksum;
+use vsrlog_format::types::Checksum;
 
 use crate::file_identity::FileIdentity;
 

@@ -10,7 +10,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 use crate::error::StorageError;
 
 /// The unit of all reads and writes, in bytes.
-pub const BLOCK_SIZE: usize = vsrlog_core::checkpoint::block::BLOCK_SIZE;
+pub const BLOCK_SIZE: usize = vsrlog_checkpoint::checkpoint::block::BLOCK_SIZE;
 
 const UNREADABLE_BYTE: u8 = 0xff;
 

@@ -4,9 +4,9 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use vsrlog_core::checkpoint::CheckpointError;
-use vsrlog_core::state_machine::UnsupportedVersion;
-use vsrlog_core::types::{ClusterId, OpNumber, ReplicaId, StateMachineName};
+use vsrlog_checkpoint::checkpoint::CheckpointError;
+use vsrlog_executor::state_machine::UnsupportedVersion;
+use vsrlog_format::types::{ClusterId, OpNumber, ReplicaId, StateMachineName};
 
 use crate::segment::{Position, format_segment_name};
 

@@ -6,11 +6,11 @@
 
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkStore};
-use vsrlog_core::history_store::SegmentFiles;
-use vsrlog_core::storage::{ExecutableRecord, StoredReplyMark};
-use vsrlog_core::types::StateMachineName;
-use vsrlog_core::verdict::VerdictRecord;
+use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, ChunkStore};
+use vsrlog_checkpoint::history_store::SegmentFiles;
+use vsrlog_format::storage::{ExecutableRecord, StoredReplyMark};
+use vsrlog_format::types::StateMachineName;
+use vsrlog_format::verdict::VerdictRecord;
 
 use crate::chunks::DiskChunkStore;
 use crate::disk::Disk;

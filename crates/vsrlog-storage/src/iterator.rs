@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use vsrlog_core::entry::Entry;
-use vsrlog_core::storage::{ReadCommand, ReadOutcome, StoredState};
-use vsrlog_core::types::OpNumber;
+use vsrlog_format::entry::Entry;
+use vsrlog_format::storage::{ReadCommand, ReadOutcome, StoredState};
+use vsrlog_format::types::OpNumber;
 
 use crate::disk::Disk;
 use crate::error::StorageError;

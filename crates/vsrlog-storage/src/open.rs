@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use vsrlog_core::history_store::SegmentFiles;
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::state_machine::UnsupportedVersion;
-use vsrlog_core::storage::{DurableState, StoredState};
+use vsrlog_checkpoint::history_store::SegmentFiles;
+use vsrlog_executor::state_machine::UnsupportedVersion;
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::storage::{DurableState, StoredState};
 
 use crate::chunks::{CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, DiskChunkStore};
 use crate::disk::{Disk, list_files, sync_directory};

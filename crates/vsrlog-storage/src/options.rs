@@ -1,7 +1,7 @@
 //! What a caller says about a data directory: whose it is, and how its space is used.
 
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::{ClusterId, ReplicaId, StateMachineName};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::{ClusterId, ReplicaId, StateMachineName};
 
 use crate::disk::BLOCK_SIZE;
 use crate::error::StorageError;

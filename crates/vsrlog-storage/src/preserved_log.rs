@@ -9,8 +9,8 @@ use std::io::ErrorKind;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use vsrlog_core::storage::{ReadCommand, ReadOutcome};
-use vsrlog_core::types::OpNumber;
+use vsrlog_format::storage::{ReadCommand, ReadOutcome};
+use vsrlog_format::types::OpNumber;
 
 use crate::disk::{
     Block, Disk, create_file, delete_if_present, list_files, read_surviving_blocks, sync_directory,

@@ -9,9 +9,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use vsrlog_core::entry::LogHead;
-use vsrlog_core::history::ViewHistory;
-use vsrlog_core::storage::{DurableState, StoredState};
+use vsrlog_format::entry::LogHead;
+use vsrlog_format::history::ViewHistory;
+use vsrlog_format::storage::{DurableState, StoredState};
 
 use crate::disk::{Block, Disk, count_blocks, read_surviving_blocks};
 use crate::error::StorageError;

@@ -5,9 +5,9 @@
 
 use std::collections::VecDeque;
 
-use vsrlog_core::checkpoint::CheckpointDescriptor;
-use vsrlog_core::entry::LogHead;
-use vsrlog_core::types::OpNumber;
+use vsrlog_checkpoint::checkpoint::CheckpointDescriptor;
+use vsrlog_format::entry::LogHead;
+use vsrlog_format::types::OpNumber;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 /// A segment before the one that is being written.

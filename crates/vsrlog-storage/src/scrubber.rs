@@ -8,9 +8,9 @@
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use vsrlog_core::entry::EntryRange;
-use vsrlog_core::storage::{ReadCommand, ReadOutcome};
-use vsrlog_core::types::OpNumber;
+use vsrlog_format::entry::EntryRange;
+use vsrlog_format::storage::{ReadCommand, ReadOutcome};
+use vsrlog_format::types::OpNumber;
 
 use crate::chunks::DiskChunkStore;
 use crate::disk::count_blocks;

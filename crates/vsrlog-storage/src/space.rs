@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use vsrlog_core::DiskStatus;
-use vsrlog_core::storage::DiskState;
+use vsrlog_format::storage::DiskState;
 
 use crate::disk::{BLOCK_SIZE, Disk};
 use crate::error::StorageError;

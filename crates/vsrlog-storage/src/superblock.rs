@@ -5,16 +5,16 @@
 //! leaves one file intact, and a completed update survives the loss of any three copies. The valid
 //! copy with the highest sequence number is current.
 
-use vsrlog_core::DiskEvidence;
-use vsrlog_core::entry::LogHead;
-use vsrlog_core::history::{ViewHistory, ViewRun};
-use vsrlog_core::message::BootRecord;
-use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
-use vsrlog_core::storage::{DurableState, ExecutableRecord, StoredReplyMark};
-use vsrlog_core::types::{
+use vsrlog_format::entry::LogHead;
+use vsrlog_format::history::{ViewHistory, ViewRun};
+use vsrlog_format::message::BootRecord;
+use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
+use vsrlog_format::restart_record::DiskEvidence;
+use vsrlog_format::storage::{DurableState, ExecutableRecord, StoredReplyMark};
+use vsrlog_format::types::{
     BootId, Checksum, ClusterId, OpNumber, ReplicaId, StateMachineName, View,
 };
-use vsrlog_core::verdict::VerdictRecord;
+use vsrlog_format::verdict::VerdictRecord;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use crate::disk::{

@@ -4,8 +4,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, ChunkId};
-use vsrlog_core::history_store::TieredStore;
+use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointError, ChunkId};
+use vsrlog_checkpoint::history_store::TieredStore;
 
 use crate::chunks::{CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, list_stored_chunks};
 use crate::disk::{Block, Disk, count_blocks, read_surviving_blocks};

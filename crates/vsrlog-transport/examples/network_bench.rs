@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 use common::support::*;
 use common::*;
 use relay::{Conditions, Relay};
-use vsrlog_core::message::{Message, TrafficClass};
-use vsrlog_core::types::{ReplicaId, View};
+use vsrlog_format::message::{Message, TrafficClass};
+use vsrlog_format::types::{ReplicaId, View};
 use vsrlog_transport::CongestionControl::{self, Bbr, Cubic, Delay};
 use vsrlog_transport::ReplicaEvent;
 

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use common::support::*;
 use common::*;
-use vsrlog_core::message::TrafficClass;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::message::TrafficClass;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_transport::{ClientEvent, ClientSocketPool, ReplicaEvent};
 
 const RUN_TIME: Duration = Duration::from_secs(2);

@@ -16,9 +16,9 @@ use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use vsrlog_core::message::Message;
-use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::types::{ClusterId, ReplicaId, StateMachineName};
+use vsrlog_format::message::Message;
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::{ClusterId, ReplicaId, StateMachineName};
 
 use crate::certificates::{Credentials, Identity};
 use crate::connection::MessageBatch;

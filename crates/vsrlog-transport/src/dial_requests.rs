@@ -12,8 +12,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::ReplicaId;
 
 /// The time without a link before the first request, and between requests.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);

@@ -282,7 +282,7 @@ impl Link {
 mod tests {
     use std::sync::Arc;
 
-    use vsrlog_core::types::ReplicaId;
+    use vsrlog_format::types::ReplicaId;
 
     use super::*;
     use crate::certificates::{CertificateAuthority, Identity};

@@ -8,7 +8,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use vsrlog_core::types::Checksum;
+use vsrlog_format::types::Checksum;
 
 use crate::profile::Profile;
 

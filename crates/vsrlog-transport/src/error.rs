@@ -3,8 +3,8 @@
 use std::io;
 use std::net::SocketAddr;
 
-use vsrlog_core::message::PROTOCOL_VERSIONS;
-use vsrlog_core::types::{ClusterId, Epoch, ReplicaId, StateMachineName};
+use vsrlog_format::message::PROTOCOL_VERSIONS;
+use vsrlog_format::types::{ClusterId, Epoch, ReplicaId, StateMachineName};
 
 use crate::certificates::Identity;
 

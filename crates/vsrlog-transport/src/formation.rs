@@ -13,7 +13,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use vsrlog_core::types::{ClusterId, ReplicaId};
+use vsrlog_format::types::{ClusterId, ReplicaId};
 
 use crate::certificates::{ANY_REPLICA_NAME, Credentials, Identity};
 use crate::connection::{PeerCertificate, hello};

@@ -7,8 +7,10 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::types::{Checksum, ClientIdentity, ClusterId, Epoch, ReplicaId, StateMachineName};
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::{
+    Checksum, ClientIdentity, ClusterId, Epoch, ReplicaId, StateMachineName,
+};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::certificates::{Credentials, Identity};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quinn_proto::{AckFrequencyConfig, Side, TransportConfig, VarInt};
-use vsrlog_core::message::TrafficClass;
+use vsrlog_format::message::TrafficClass;
 
 use crate::congestion::{CongestionConfig, CongestionControl, DelayConfig};
 use crate::path_mtu::MIN_PACKET_SIZE;

@@ -14,9 +14,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Instant;
 
-use vsrlog_core::message::{Message, TrafficClass};
-use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::types::{
+use vsrlog_format::message::{Message, TrafficClass};
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::{
     ClientAddress, ClusterId, ConnectionId, Epoch, ReplicaId, StateMachineName,
 };
 

@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
-use vsrlog_core::types::{Epoch, ReplicaId};
+use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
+use vsrlog_format::types::{Epoch, ReplicaId};
 use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -190,7 +190,7 @@ impl ReplicaKeys {
 
 #[cfg(test)]
 mod tests {
-    use vsrlog_core::quorum::{Member, MemberRole};
+    use vsrlog_format::quorum::{Member, MemberRole};
 
     use super::*;
     use crate::CertificateAuthority;

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 
 use tokio::task::JoinSet;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::types::ReplicaId;
 
 use crate::certificates::Credentials;
 use crate::error::ConnectionError;

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use quinn_proto::{ConnectionId, ConnectionIdGenerator};
 use socket2::SockRef;
-use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::ReplicaId;
 
 use crate::error::TransportError;
 use crate::profile::NetworkOptions;

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use vsrlog::{ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, Client, Config};
 use vsrlog::{ReadJob, Replica, ReplicaId, ReplicaLocation, Snapshot, StateMachine};
-use vsrlog_core::history_store::HistoryLimits;
+use vsrlog_checkpoint::history_store::HistoryLimits;
 
 type Error = Box<dyn std::error::Error + Send + Sync>;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use vsrlog_client::clock::read_wall_clock;
 use vsrlog_core::Now;
-use vsrlog_core::types::Instant;
+use vsrlog_format::types::Instant;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {

@@ -8,9 +8,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use vsrlog_core::quorum::InvalidMembership;
-use vsrlog_core::storage::DurableState;
-use vsrlog_core::types::ClusterId;
+use vsrlog_format::quorum::InvalidMembership;
+use vsrlog_format::storage::DurableState;
+use vsrlog_format::types::ClusterId;
 use vsrlog_storage::{FileDisk, ReplicaIdentity, StorageError, format_directory};
 use vsrlog_transport::{CertificateAuthority, CertificateError, Identity};
 

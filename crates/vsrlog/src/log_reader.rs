@@ -5,13 +5,14 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{
+use vsrlog_checkpoint::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore, Manifest,
 };
-use vsrlog_core::entry::{Entry, EntryRange, LogHead};
-use vsrlog_core::history_store::{HistoryVerification, SegmentId, TieredStore};
-use vsrlog_core::op_gaps::OpGaps;
-use vsrlog_core::types::{OpNumber, StateMachineName, View};
+use vsrlog_checkpoint::history_store::{HistoryVerification, SegmentId, TieredStore};
+use vsrlog_executor::executor::load_op_gaps;
+use vsrlog_format::entry::{Entry, EntryRange, LogHead};
+use vsrlog_format::op_gaps::OpGaps;
+use vsrlog_format::types::{OpNumber, StateMachineName, View};
 use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, ReplicaIdentity, StorageError};
 
 use crate::store::{OfflineChunks, add_embedded_store, catch_store_panic};
@@ -22,7 +23,7 @@ pub fn read_log(data_directory: impl AsRef<Path>) -> Result<LogReader, StorageEr
     let entries = LogIterator::open(disk.clone())?;
     let metadata = DirectoryMetadata::read_from(disk)?;
     // `verify_data` must be able to report a damaged checkpoint.
-    let op_gaps = OpGaps::load_from(metadata.chunks.clone(), &metadata.checkpoint).ok();
+    let op_gaps = load_op_gaps(metadata.chunks.clone(), &metadata.checkpoint).ok();
     Ok(LogReader { entries, metadata, op_gaps })
 }
 

@@ -7,7 +7,7 @@ use fernhollow::wire::history::{
     ExportPage, ExportRange, LaterTotals, SummedAccount, TransferSums, decode_step, encode_query_at,
 };
 use fernhollow::wire::{Operation, encode_request};
-use vsrlog_core::state_machine::answer_query;
+use vsrlog_executor::state_machine::answer_query;
 
 use crate::driver::LedgerDriver;
 

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use vsrlog::chunks::{ChunkId, ChunkStore};
 use vsrlog::{Bytes, CheckpointError, ClusterId, ReplicaId};
-use vsrlog_core::history_store::TieredStore;
-use vsrlog_core::quorum::Membership;
+use vsrlog_checkpoint::history_store::TieredStore;
+use vsrlog_format::quorum::Membership;
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageOptions};
 
 /// As many as a replica uses by default.

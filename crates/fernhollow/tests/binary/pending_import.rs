@@ -11,9 +11,9 @@ use vsrlog::backup::{
     BackupOptions, create_backup, prune_backups, prune_backups_for, restore_backup,
 };
 use vsrlog::{OpNumber, PlainLog, ReplicaId, ReplicaLocation, Wait, read_log};
-use vsrlog_core::checkpoint::{ChunkStore, Manifest};
-use vsrlog_core::entry::EntryRange;
-use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
+use vsrlog_checkpoint::checkpoint::{ChunkStore, Manifest};
+use vsrlog_format::entry::EntryRange;
+use vsrlog_format::storage::{DurableState, WriteCommand, WriteOperation};
 use vsrlog_harness::SmallFileSystem;
 use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, RESERVE_DIRECTORY_NAME, Storage};
 

@@ -5,9 +5,9 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use vsrlog::{Bytes, Config, ReplicaId};
-use vsrlog_core::entry::Body;
-use vsrlog_core::message::{CLIENT, Message, Payload, Register, Request};
-use vsrlog_core::types::{RequestNumber, SessionId};
+use vsrlog_format::entry::Body;
+use vsrlog_format::message::{CLIENT, Message, Payload, Register, Request};
+use vsrlog_format::types::{RequestNumber, SessionId};
 use vsrlog_transport::{
     ClientEvent, ClientSocketPool, ClientTransport, ClientTransportConfig, Credentials,
 };

@@ -2,8 +2,8 @@
 
 use rustix::process::{Pid, WaitOptions, waitpid};
 use vsrlog::ReplicaId;
-use vsrlog_core::message::{Payload, Read, Request, StatusQuery};
-use vsrlog_core::types::OpNumber;
+use vsrlog_format::message::{Payload, Read, Request, StatusQuery};
+use vsrlog_format::types::OpNumber;
 use vsrlog_transport::ClientEvent;
 
 use crate::fixture::TestCluster;

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use vsrlog::operator::MemberRole;
 use vsrlog::{Config, read_log};
-use vsrlog_core::checkpoint::{ChunkStore, Manifest};
-use vsrlog_core::entry::EntryRange;
-use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
-use vsrlog_core::types::Checksum;
+use vsrlog_checkpoint::checkpoint::{ChunkStore, Manifest};
+use vsrlog_format::entry::EntryRange;
+use vsrlog_format::storage::{DurableState, WriteCommand, WriteOperation};
+use vsrlog_format::types::Checksum;
 use vsrlog_storage::{DirectoryMetadata, FileDisk, Storage, format_directory};
 
 use crate::backup::read_new_cluster;

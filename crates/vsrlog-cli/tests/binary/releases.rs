@@ -104,7 +104,7 @@ fn directory_is_unchanged_until_a_compatible_peer_runs() {
 fn version_and_status_show_the_wire_version_and_the_disk_format() {
     let cluster = TestCluster::create(1);
     let _processes = cluster.start_replicas();
-    let (wire, disk) = (vsrlog_core::message::PROTOCOL_VERSION, vsrlog_storage::FORMAT_VERSION);
+    let (wire, disk) = (vsrlog_format::message::PROTOCOL_VERSION, vsrlog_storage::FORMAT_VERSION);
     for output in [expect_success(create_command().arg("--version")), cluster.run_client("status")]
     {
         assert!(output.contains(concat!(env!("CARGO_PKG_VERSION"), " (wire version")), "{output}");

@@ -15,7 +15,7 @@ use vsrlog::{
     ApplyContext, Bytes, Checkpoint, CheckpointWriter, OpNumber, ReplicaId, StateMachine,
     Timestamp, TypedClient, Wait,
 };
-use vsrlog_core::checkpoint::{ExternalChunkStore, MemoryChunkStore};
+use vsrlog_checkpoint::checkpoint::{ExternalChunkStore, MemoryChunkStore};
 
 use crate::cluster::{TIMEOUT, wait_until};
 use crate::map::{Change, Map, MapWorkload};

@@ -16,7 +16,7 @@ use vsrlog::{
     ApplyContext, Bytes, Checkpoint, CheckpointError, CheckpointWriter, OpNumber, StateMachine,
     Timestamp, decode_output, encode_input,
 };
-use vsrlog_core::checkpoint::{ExternalChunkStore, MemoryChunkStore};
+use vsrlog_checkpoint::checkpoint::{ExternalChunkStore, MemoryChunkStore};
 
 const BALANCES: Table<String, String> = Table::new(0);
 /// The accounts with an even number exist.

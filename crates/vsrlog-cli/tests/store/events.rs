@@ -13,7 +13,9 @@ use vsrlog::{
     ApplyContext, CallError, Events, OpNumber, Reply, StateMachine, Timestamp, TypedStateMachine,
     decode_output, encode_input,
 };
-use vsrlog_core::events::{EventAnswer, EventPosition, EventQuery, decode_message, encode_message};
+use vsrlog_executor::events::{
+    EventAnswer, EventPosition, EventQuery, decode_message, encode_message,
+};
 
 const KEY_COUNT: u64 = 3;
 const EVENT_COUNT: Table<(), u64> = Table::new(0);

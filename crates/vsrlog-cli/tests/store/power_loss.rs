@@ -16,7 +16,7 @@ use vsrlog::{
     ApplyContext, Bytes, Checkpoint, CheckpointError, CheckpointWriter, OpNumber, Reply,
     StateMachine, Timestamp,
 };
-use vsrlog_core::checkpoint::ExternalChunkStore;
+use vsrlog_checkpoint::checkpoint::ExternalChunkStore;
 
 use crate::QueueWorkload;
 use crate::job_queue::JobQueue;

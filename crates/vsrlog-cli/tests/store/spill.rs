@@ -13,7 +13,7 @@ use vsrlog::{
     ApplyContext, Checkpoint, CheckpointWriter, OpNumber, ReplicaId, StateMachine, Timestamp,
     TypedClient, Wait, decode_output, encode_input,
 };
-use vsrlog_core::checkpoint::{ExternalChunkStore, MemoryChunkStore};
+use vsrlog_checkpoint::checkpoint::{ExternalChunkStore, MemoryChunkStore};
 
 use crate::cluster::{TIMEOUT, wait_until};
 use crate::map::{Change, Map, MapWorkload};

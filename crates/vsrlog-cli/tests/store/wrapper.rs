@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use vsrlog::store::{MemoryStore, Stored};
 use vsrlog::{Checkpoint, CheckpointError, CheckpointWriter, StateMachine};
-use vsrlog_core::checkpoint::{ExternalChunkStore, MemoryChunkStore};
+use vsrlog_checkpoint::checkpoint::{ExternalChunkStore, MemoryChunkStore};
 
 use crate::map::Map;
 

@@ -16,8 +16,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::time::Sleep;
-use vsrlog_core::client::{CallError, Execution, Reply};
-use vsrlog_core::types::OpNumber;
+use vsrlog_client_core::{CallError, Execution, Reply};
+use vsrlog_format::types::OpNumber;
 
 use super::driver::Driver;
 use super::process::OwnerProcess;

@@ -3,9 +3,9 @@
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use vsrlog_core::client::{ClientConfig, Execution, Topology};
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::{ClientIdentity, Epoch};
+use vsrlog_client_core::{ClientConfig, Execution, Topology};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::{ClientIdentity, Epoch};
 use vsrlog_transport::{ClientSocketPool, ClientTransportConfig, Credentials};
 
 use super::driver::Driver;

@@ -12,14 +12,14 @@ use std::time::Duration;
 
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Notify, SetOnce, oneshot};
-use vsrlog_core::client::{
+use vsrlog_client_core::{
     CallError, CallId, Client as CoreClient, ClientAction, Execution, PollRequest, PollResponder,
     PollStatus, RandomSource, ReadTarget, Reply,
 };
-use vsrlog_core::entry::Body;
-use vsrlog_core::message::{CLIENT, HEADER_SIZE, Message, Payload, StatusQuery};
-use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
-use vsrlog_core::types::{Instant, ReplicaId, ReplicaSet, StateMachineName};
+use vsrlog_format::entry::Body;
+use vsrlog_format::message::{CLIENT, HEADER_SIZE, Message, Payload, StatusQuery};
+use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
+use vsrlog_format::types::{Instant, ReplicaId, ReplicaSet, StateMachineName};
 use vsrlog_transport::{ClientEvent, ClientTransport, ConnectionError};
 
 use super::connector::SharedMembership;

@@ -5,12 +5,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use vsrlog_client_core::{CallError, Execution};
 use vsrlog_core::WaitReason;
-use vsrlog_core::client::{CallError, Execution};
-use vsrlog_core::message::RejectionReason;
-use vsrlog_core::operator::OperatorError;
-use vsrlog_core::typed::EncodingError;
-use vsrlog_core::types::{Epoch, ReplicaId, StateMachineName, View};
+use vsrlog_executor::typed::EncodingError;
+use vsrlog_format::message::RejectionReason;
+use vsrlog_format::operator::OperatorError;
+use vsrlog_format::types::{Epoch, ReplicaId, StateMachineName, View};
 use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
 use super::Position;
@@ -177,7 +177,7 @@ impl ClientError {
 
 #[cfg(test)]
 mod tests {
-    use vsrlog_core::types::ClientRole;
+    use vsrlog_format::types::ClientRole;
 
     use super::*;
 

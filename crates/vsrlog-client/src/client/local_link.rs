@@ -1,7 +1,7 @@
 //! Connects a client to a replica in the same process, without the network.
 
-use vsrlog_core::message::Message;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::message::Message;
+use vsrlog_format::types::ReplicaId;
 
 /// The sending half of a client's end.
 pub struct LocalLink {

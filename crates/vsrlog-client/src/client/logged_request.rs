@@ -4,8 +4,8 @@ use std::future::poll_fn;
 use std::task::Poll;
 
 use bytes::Bytes;
-use vsrlog_core::entry::{EntryKind, EntryRange};
-use vsrlog_core::types::{OpNumber, Timestamp};
+use vsrlog_format::entry::{EntryKind, EntryRange};
+use vsrlog_format::types::{OpNumber, Timestamp};
 
 use super::Client;
 use super::poller::{PollTarget, Poller, TimeLimit};

@@ -4,8 +4,8 @@ use std::fmt;
 use std::future::poll_fn;
 
 use bytes::Bytes;
-use vsrlog_core::client::Reply;
-use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_client_core::Reply;
+use vsrlog_format::types::{OpNumber, ReplicaId};
 
 use super::poller::{PollTarget, Poller, TimeLimit};
 use super::{Client, ClientError, RollbackCheck};

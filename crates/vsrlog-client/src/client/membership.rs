@@ -7,11 +7,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use vsrlog_core::client::{CallError, Execution};
-use vsrlog_core::operator::{ChangeRefusal, MembershipChange, OperatorCommand, OperatorError};
-use vsrlog_core::quorum::{Member, MemberRole, Membership};
-use vsrlog_core::types::{ReplicaId, ReplicaSet};
+use vsrlog_client_core::{CallError, Execution};
 use vsrlog_core::{ReplicaStatus, WaitReason};
+use vsrlog_format::operator::{ChangeRefusal, MembershipChange, OperatorCommand, OperatorError};
+use vsrlog_format::quorum::{Member, MemberRole, Membership};
+use vsrlog_format::types::{ReplicaId, ReplicaSet};
 
 use super::{Client, ClientError};
 

@@ -29,11 +29,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::oneshot;
+use vsrlog_client_core::{CallError, CallId, Execution, ReadTarget, Reply};
 use vsrlog_core::ReplicaStatus;
-use vsrlog_core::client::{CallError, CallId, Execution, ReadTarget, Reply};
-use vsrlog_core::entry::Body;
-use vsrlog_core::message::{HEADER_SIZE, Message};
-use vsrlog_core::types::{OpNumber, ReplicaId, StateMachineName};
+use vsrlog_format::entry::Body;
+use vsrlog_format::message::{HEADER_SIZE, Message};
+use vsrlog_format::types::{OpNumber, ReplicaId, StateMachineName};
 
 pub use self::coalescer::{CoalescedCall, CoalescedReply, Coalescer, RequestEncoder};
 pub use self::connector::{ClientOptions, Connector};
@@ -105,13 +105,13 @@ impl Client {
 
     /// Returns a clone whose requests, reads and subscriptions fail with
     /// [`ClientError::WrongStateMachine`], before they are sent, unless the cluster's state machine has
-    /// this [name](vsrlog_core::state_machine::StateMachine::get_name).
+    /// this [name](vsrlog_executor::state_machine::StateMachine::get_name).
     pub fn with_state_machine(&self, name: &str) -> Self {
         Self { state_machine: Some(StateMachineName::new(name)), ..self.clone() }
     }
 
     /// Tells this client and its clones which requests
-    /// [free space](vsrlog_core::state_machine::StateMachine::frees_space). While full disks refuse the requests before
+    /// [free space](vsrlog_executor::state_machine::StateMachine::frees_space). While full disks refuse the requests before
     /// such a deletion, those fail as at their timeout, so that the deletion can proceed. After
     /// [`Self::with_state_machine`], this has an effect only if the cluster has that state machine.
     pub fn set_deletion_filter(&self, is_deletion: fn(&[u8]) -> bool) {
@@ -187,7 +187,7 @@ impl Client {
         }
     }
 
-    /// Runs [`StateMachine::read`](vsrlog_core::state_machine::StateMachine::read) on a near replica, or on another one
+    /// Runs [`StateMachine::read`](vsrlog_executor::state_machine::StateMachine::read) on a near replica, or on another one
     /// if that does not answer. The result reflects every request that completed, in any
     /// client, before this call.
     pub fn read(&self, query: impl Into<Bytes>) -> Call {
@@ -199,7 +199,7 @@ impl Client {
         self.start_call(CallKind::Read(ReadTarget::Replica(replica)), query.into())
     }
 
-    /// Runs [`StateMachine::read`](vsrlog_core::state_machine::StateMachine::read) on any one replica. This needs no
+    /// Runs [`StateMachine::read`](vsrlog_executor::state_machine::StateMachine::read) on any one replica. This needs no
     /// quorum and saves a round trip. The state is a committed one, but may be arbitrarily old, also
     /// older than that of an earlier read; [`Reply::op`] identifies it.
     pub fn read_stale<Q: Into<Bytes>>(

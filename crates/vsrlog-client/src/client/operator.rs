@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use vsrlog_core::ReplicaStatus;
-use vsrlog_core::message::Role;
-use vsrlog_core::operator::{OperatorCommand, OperatorError, OperatorReply};
-use vsrlog_core::operator::{decode_result, encode_command};
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::{OpNumber, ReplicaId, Timestamp, View};
+use vsrlog_format::message::Role;
+use vsrlog_format::operator::{OperatorCommand, OperatorError, OperatorReply};
+use vsrlog_format::operator::{decode_result, encode_command};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::{OpNumber, ReplicaId, Timestamp, View};
 
 use super::driver::CallKind;
 use super::membership::{RETRY_INTERVAL, STATUS_TIMEOUT};

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use futures_util::future::select;
 use vsrlog_core::ReplicaStatus;
-use vsrlog_core::message::Role;
-use vsrlog_core::operator::{OperatorCommand, OperatorError};
-use vsrlog_core::types::{OpNumber, Timestamp};
+use vsrlog_format::message::Role;
+use vsrlog_format::operator::{OperatorCommand, OperatorError};
+use vsrlog_format::types::{OpNumber, Timestamp};
 
 use super::membership::RETRY_INTERVAL;
 use super::{Client, ClientError};

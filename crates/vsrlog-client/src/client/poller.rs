@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::task::JoinHandle;
-use vsrlog_core::client::{
+use vsrlog_client_core::{
     CallError, Execution, PollKind, PollRequest, PollResponder, PollStatus, ReadTarget, Reply,
 };
-use vsrlog_core::types::{Instant, OpNumber, ReplicaId};
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId};
 
 use super::driver::{CallKind, Driver};
 use super::{Call, Client, ClientError};

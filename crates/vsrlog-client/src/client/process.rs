@@ -4,7 +4,7 @@
 //! parent's next request number with other content, or wait for a mutex whose holder does not exist, and
 //! a drop would end the parent's session. So every entry point checks the process before it takes a lock.
 
-use vsrlog_core::client::Execution;
+use vsrlog_client_core::Execution;
 
 use super::ClientError;
 

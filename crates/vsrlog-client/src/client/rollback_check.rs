@@ -12,10 +12,10 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tokio::sync::oneshot;
-use vsrlog_core::client::{CallError, PollResponder, PollStatus, Reply};
-use vsrlog_core::entry::EntryRange;
-use vsrlog_core::message::RejectionReason;
-use vsrlog_core::types::{OpNumber, Timestamp};
+use vsrlog_client_core::{CallError, PollResponder, PollStatus, Reply};
+use vsrlog_format::entry::EntryRange;
+use vsrlog_format::message::RejectionReason;
+use vsrlog_format::types::{OpNumber, Timestamp};
 
 use super::poller::{PollTarget, Poller, TimeLimit};
 use super::{Client, ClientError, Position};
@@ -323,7 +323,7 @@ fn watch_missing_op(client: &Client, op: OpNumber) -> oneshot::Receiver<()> {
 
 #[cfg(test)]
 mod tests {
-    use vsrlog_core::types::ReplicaId;
+    use vsrlog_format::types::ReplicaId;
 
     use super::*;
 

@@ -13,10 +13,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vsrlog_core::client::{CallError, Execution, Reply};
-use vsrlog_core::entry::{EntryKind, EntryRange};
-use vsrlog_core::typed::EncodingError;
-use vsrlog_core::types::{OpNumber, ReplicaId, Timestamp};
+use vsrlog_client_core::{CallError, Execution, Reply};
+use vsrlog_executor::typed::EncodingError;
+use vsrlog_format::entry::{EntryKind, EntryRange};
+use vsrlog_format::types::{OpNumber, ReplicaId, Timestamp};
 
 use super::fetch_size::FetchSize;
 use super::poller::{PollTarget, Poller, TimeLimit};

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use vsrlog_core::client::Reply;
-use vsrlog_core::typed::{TypedInterface, decode_output, encode_input};
-use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_client_core::Reply;
+use vsrlog_executor::typed::{TypedInterface, decode_output, encode_input};
+use vsrlog_format::types::{OpNumber, ReplicaId};
 
 use super::{Client, ClientError, Position, Watch};
 use crate::config::Config;

@@ -7,10 +7,10 @@ use std::collections::VecDeque;
 use std::fmt;
 
 use bytes::Bytes;
-use vsrlog_core::client::{CallError, Execution, Reply};
-use vsrlog_core::events::{EventAnswer, EventQuery, decode_message, encode_message};
-use vsrlog_core::typed::EncodingError;
-use vsrlog_core::types::{OpNumber, Timestamp};
+use vsrlog_client_core::{CallError, Execution, Reply};
+use vsrlog_executor::events::{EventAnswer, EventQuery, decode_message, encode_message};
+use vsrlog_executor::typed::EncodingError;
+use vsrlog_format::types::{OpNumber, Timestamp};
 
 use super::watch_hub::IdleWatch;
 use super::{Client, ClientError, LongPoll, Position, RollbackCheck};

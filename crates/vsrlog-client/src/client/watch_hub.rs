@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{Notify, oneshot};
-use vsrlog_core::client::CallError;
-use vsrlog_core::types::OpNumber;
+use vsrlog_client_core::CallError;
+use vsrlog_format::types::OpNumber;
 
 use super::poller::{PollTarget, Poller, TimeLimit};
 use super::watch::{EventBatch, encode_query};

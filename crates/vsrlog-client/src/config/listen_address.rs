@@ -5,7 +5,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::types::ReplicaId;
 
 use super::address::{Address, resolve_addresses};
 use super::{Config, ConfigError};

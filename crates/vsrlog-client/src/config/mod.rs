@@ -20,8 +20,8 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 use vsrlog_core::ProtocolConfig;
 use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
-use vsrlog_core::quorum::{MAX_REPLICA_COUNT, MAX_VOTER_COUNT, Member, MemberRole, Membership};
-use vsrlog_core::types::{ClusterId, Epoch, ReplicaId};
+use vsrlog_format::quorum::{MAX_REPLICA_COUNT, MAX_VOTER_COUNT, Member, MemberRole, Membership};
+use vsrlog_format::types::{ClusterId, Epoch, ReplicaId};
 use vsrlog_transport::CertificateError;
 
 use self::address::Address;

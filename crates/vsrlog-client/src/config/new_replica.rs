@@ -5,8 +5,8 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
-use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Member, Membership};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Member, Membership};
+use vsrlog_format::types::ReplicaId;
 use vsrlog_transport::{
     Certificate, CertificateAuthority, CertificateError, Credentials, Identity, probe_revocation,
 };

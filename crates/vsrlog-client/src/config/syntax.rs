@@ -107,7 +107,7 @@ fn decode_text(bytes: &[u8]) -> Result<Cow<'_, str>, String> {
 pub(super) mod hexadecimal {
     use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serializer};
-    use vsrlog_core::types::ClusterId;
+    use vsrlog_format::types::ClusterId;
 
     pub(crate) fn serialize<S: Serializer>(id: &ClusterId, output: S) -> Result<S::Ok, S::Error> {
         output.collect_str(id)

@@ -11,9 +11,9 @@ use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use vsrlog_core::client::{CallError, Execution, Reply};
-use vsrlog_core::typed::EncodingError;
-use vsrlog_core::types::{ClientRole, OpNumber};
+use vsrlog_client_core::{CallError, Execution, Reply};
+use vsrlog_executor::typed::EncodingError;
+use vsrlog_format::types::{ClientRole, OpNumber};
 
 use self::last_index::LastIndex;
 pub use self::offsets::OffsetError;

@@ -16,8 +16,8 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use vsrlog_core::entry::MAX_PAYLOAD_SIZE;
-use vsrlog_core::types::{OpNumber, Timestamp};
+use vsrlog_format::entry::MAX_PAYLOAD_SIZE;
+use vsrlog_format::types::{OpNumber, Timestamp};
 
 use super::{LogBounds, OffsetError, Retention};
 use crate::Position;

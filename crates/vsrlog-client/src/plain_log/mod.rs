@@ -6,7 +6,7 @@ pub mod format;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use vsrlog_core::types::OpNumber;
+use vsrlog_format::types::OpNumber;
 
 pub use self::client::{Append, LogClient, LogWriter, OffsetError};
 
@@ -21,7 +21,7 @@ pub const NAME: &str = "vsrlog";
 pub struct Retention {
     /// Removes a record once the newer ones have this size, including their framing.
     pub max_bytes: Option<u64>,
-    /// Removes a record once it has this [age](vsrlog_core::state_machine::ApplyContext::get_age) in log time.
+    /// Removes a record once it has this [age](vsrlog_executor::state_machine::ApplyContext::get_age) in log time.
     pub max_age: Option<Duration>,
 }
 

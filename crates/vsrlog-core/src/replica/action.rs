@@ -2,16 +2,17 @@
 
 use std::collections::VecDeque;
 
-use crate::checkpoint::ChunkCommand;
-use crate::executor::ExecutorCommand;
-use crate::history_store::HistoryCommand;
-use crate::message::Message;
+use vsrlog_checkpoint::checkpoint::ChunkCommand;
+use vsrlog_checkpoint::history_store::HistoryCommand;
+use vsrlog_executor::executor::ExecutorCommand;
+use vsrlog_executor::state_machine::UnsupportedVersion;
+use vsrlog_format::message::Message;
+use vsrlog_format::storage::{ReadCommand, WriteCommand};
+use vsrlog_format::types::{ConnectionId, Epoch, Instant, OpNumber, ReplicaId};
+use vsrlog_format::verdict::Divergence;
+
 use crate::replica::liveness::view_reason::ViewChangeReport;
 use crate::replica::state::replay_check::ReplayMismatch;
-use crate::state_machine::UnsupportedVersion;
-use crate::storage::{ReadCommand, WriteCommand};
-use crate::types::{ConnectionId, Epoch, Instant, OpNumber, ReplicaId};
-use crate::verdict::Divergence;
 
 /// An effect. A message is yielded only when everything that it promises is already synced, so the
 /// caller may send it at once. Only the order among writes, among executor commands, and after
@@ -37,9 +38,9 @@ pub enum Action {
     Chunk(ChunkCommand),
     /// Pass this command to the history worker that it names.
     History(HistoryCommand),
-    /// Call [`Checkpointer::resume_job`](crate::checkpoint::Checkpointer::resume_job).
+    /// Call [`Checkpointer::resume_job`](vsrlog_checkpoint::checkpoint::Checkpointer::resume_job).
     ResumeCheckpointer,
-    /// Call [`Checkpointer::finish_job`](crate::checkpoint::Checkpointer::finish_job).
+    /// Call [`Checkpointer::finish_job`](vsrlog_checkpoint::checkpoint::Checkpointer::finish_job).
     FinishCheckpointJob {
         /// The job whose snapshot is no longer needed.
         job_id: u64,

@@ -6,14 +6,15 @@
 
 use std::ops::Deref;
 
+use vsrlog_format::message::{CLIENT, Message, Payload, Rejection, RejectionReason, TrafficClass};
+use vsrlog_format::types::{BootId, ConnectionId, Instant, ReplicaId, ReplicaSet, SessionId};
+
 use crate::config::ProtocolConfig;
-use crate::message::{CLIENT, Message, Payload, Rejection, RejectionReason, TrafficClass};
 use crate::replica::action::{Action, Actions};
 use crate::replica::consensus::state::ConsensusState;
 use crate::replica::consensus::state::log::Log;
 use crate::replica::liveness::peers::Peers;
 use crate::replica::time::clock::Clock;
-use crate::types::{BootId, ConnectionId, Instant, ReplicaId, ReplicaSet, SessionId};
 
 pub(super) struct StepContext<'a, C = &'a ConsensusState> {
     pub(super) id: ReplicaId,

@@ -2,16 +2,17 @@
 
 use std::ops::RangeInclusive;
 
-use crate::checkpoint::{CheckpointerEvent, ChunkEvent};
-use crate::executor::ExecutorEvent;
-use crate::history_store::HistoryEvent;
-use crate::memory::MemoryBudget;
+use vsrlog_checkpoint::checkpoint::{CheckpointerEvent, ChunkEvent};
+use vsrlog_checkpoint::history_store::HistoryEvent;
+use vsrlog_executor::executor::ExecutorEvent;
+use vsrlog_format::memory::MemoryBudget;
+use vsrlog_format::storage::{LogSpace, ReadOutcome};
+use vsrlog_format::types::{OpNumber, ReplicaSet};
+
 use crate::replica::Replica;
 use crate::replica::action::{TraceEvent, stop_inconsistent};
 use crate::replica::consensus::state::log::Reader;
 use crate::replica::context::{create_context, create_log_context};
-use crate::storage::{LogSpace, ReadOutcome};
-use crate::types::{OpNumber, ReplicaSet};
 
 impl Replica {
     /// Records that every write up to `id` is synced.

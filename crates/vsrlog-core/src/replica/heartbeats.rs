@@ -1,13 +1,14 @@
 //! Collects the fields of a heartbeat from the parts, and passes a received one to them. `liveness::heartbeat`
 //! decides when heartbeats leave.
 
-use crate::message::{Heartbeat, Payload, Role};
+use vsrlog_format::message::{Heartbeat, Payload, Role};
+use vsrlog_format::types::{ReplicaId, ReplicaSet, View};
+use vsrlog_format::verdict::Verdict;
+
 use crate::replica::Replica;
 use crate::replica::action::TraceEvent;
 use crate::replica::context::create_context;
 use crate::replica::liveness::heartbeat::HeartbeatRound;
-use crate::types::{ReplicaId, ReplicaSet, View};
-use crate::verdict::Verdict;
 
 impl Replica {
     /// Returns the number of other members whose last heartbeat said that a majority has outvoted their state.

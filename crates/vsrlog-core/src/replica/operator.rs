@@ -1,13 +1,14 @@
 //! Passes each command of an operator to the part that executes it.
 
-use crate::entry::Body;
-use crate::message::{ForwardingFence, Payload, RejectionReason, StatusQuery};
-use crate::operator::{
+use vsrlog_format::entry::Body;
+use vsrlog_format::message::{ForwardingFence, Payload, RejectionReason, StatusQuery};
+use vsrlog_format::operator::{
     OperatorCommand, OperatorError, OperatorReply, OperatorResult, decode_command, encode_result,
 };
+use vsrlog_format::types::{ClientAddress, ClientRole, Timestamp};
+
 use crate::replica::Replica;
 use crate::replica::context::create_context;
-use crate::types::{ClientAddress, ClientRole, Timestamp};
 
 impl Replica {
     pub(super) fn handle_operator_request(

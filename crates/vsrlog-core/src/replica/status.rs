@@ -4,16 +4,16 @@
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
+use vsrlog_checkpoint::checkpoint::CheckpointDescriptor;
+use vsrlog_checkpoint::history_store::HistoryStatus;
+use vsrlog_format::entry::LogHead;
+use vsrlog_format::message::{RecoveryState, Role, ViewChangeReason};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::{BootId, OpNumber, ReplicaId, View};
+use vsrlog_format::verdict::Divergence;
 
-use crate::checkpoint::CheckpointDescriptor;
-use crate::entry::LogHead;
-use crate::history_store::HistoryStatus;
-use crate::message::{RecoveryState, Role, ViewChangeReason};
-use crate::quorum::Membership;
 use crate::replica::context::create_context;
 use crate::replica::{ClockStatus, DiskStatus, Phase, Replica, TransferProgress};
-use crate::types::{BootId, OpNumber, ReplicaId, View};
-use crate::verdict::Divergence;
 
 /// The state of one replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::types::OpNumber;
+use vsrlog_format::types::OpNumber;
 
 /// Each range has a tag of type `T`.
 #[derive(Clone, Debug)]

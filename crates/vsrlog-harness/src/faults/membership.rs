@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tokio::task::spawn_blocking;
 use vsrlog::{Client, ReplicaId, ReplicaStatus};
-use vsrlog_core::quorum::INITIAL_VERSION;
+use vsrlog_format::quorum::INITIAL_VERSION;
 
 use super::Occurrence;
 

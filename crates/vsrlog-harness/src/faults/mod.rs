@@ -22,8 +22,8 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, sleep_until};
 use vsrlog::storage::LogHead;
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::Epoch;
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::Epoch;
 
 pub use self::membership::NEXT_VERSION_ARGUMENT;
 pub(crate) use self::network::build_initial_rules;

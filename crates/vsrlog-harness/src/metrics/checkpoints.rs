@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use vsrlog_core::types::BootId;
+use vsrlog_format::types::BootId;
 
 use super::StatusSample;
 

@@ -167,7 +167,7 @@ fn checkpoint_counters_add_up_over_boots_and_intervals() {
     let samples: Vec<_> = (1..)
         .zip(rows)
         .map(|(step, (boot, completed_count, transfer_count, is_fetching))| {
-            let boot_id = vsrlog_core::types::BootId(boot);
+            let boot_id = vsrlog_format::types::BootId(boot);
             let checkpoints =
                 CheckpointCounters { boot_id, completed_count, transfer_count, is_fetching };
             StatusSample { checkpoints, ..create_sample(100 * step, 1, true, 0) }

@@ -101,7 +101,7 @@ fn list_restarts(samples: &[Vec<StatusSample>]) -> Vec<FaultRecord> {
 
 #[cfg(test)]
 mod tests {
-    use vsrlog_core::types::BootId;
+    use vsrlog_format::types::BootId;
 
     use super::*;
     use crate::metrics::CheckpointCounters;

@@ -10,7 +10,7 @@ use anyhow::Context;
 use foldhash::HashSet;
 use vsrlog::storage::LogHead;
 use vsrlog::{OpNumber, ReplicaStatus};
-use vsrlog_core::history::ViewHistory;
+use vsrlog_format::history::ViewHistory;
 use vsrlog_storage::{FileDisk, LogIterator};
 
 use super::progress::Progress;
@@ -265,8 +265,8 @@ impl Verification {
 #[cfg(test)]
 mod tests {
     use vsrlog::View;
-    use vsrlog_core::history::ViewRun;
-    use vsrlog_core::types::Epoch;
+    use vsrlog_format::history::ViewRun;
+    use vsrlog_format::types::Epoch;
     use zerocopy::IntoBytes;
 
     use super::*;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use vsrlog_core::types::Checksum;
+use vsrlog_format::types::Checksum;
 
 use crate::records::{
     AccountState, Decision, Expiry, ReadQuery, RequestId, Summary, TransferState,

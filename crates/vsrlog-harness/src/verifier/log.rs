@@ -3,8 +3,8 @@
 
 use std::fmt::Display;
 
-use vsrlog_core::entry::Entry;
-use vsrlog_core::types::Checksum;
+use vsrlog_format::entry::Entry;
+use vsrlog_format::types::Checksum;
 
 use super::VerificationError;
 use crate::records::ReplicaState;

@@ -7,7 +7,7 @@ use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
-use vsrlog_core::entry::{Entry, EntryKind};
+use vsrlog_format::entry::{Entry, EntryKind};
 
 use super::VerificationError;
 use super::content::{decode_batch, describe_batch};

@@ -34,7 +34,7 @@ pub use content::{decode_batch, encode_batch};
 pub use error::{Operation, VerificationError};
 pub(crate) use export::AcknowledgedWrites;
 pub use reference::{ReferenceLedger, compute_balance_digest};
-use vsrlog_core::entry::Entry;
+use vsrlog_format::entry::Entry;
 
 use crate::records::{Batch, ClientHistory, ReplicaState, Summary};
 use matching::{ExecutedWrite, History, MatchedWrite, Matcher};

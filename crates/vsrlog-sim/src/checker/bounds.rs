@@ -6,13 +6,14 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use vsrlog_core::MAX_PREPARED_COUNT;
-use vsrlog_core::entry::{ENTRY_HEADER_SIZE, EntryKind, EntryRange};
-use vsrlog_core::message::{HEADER_SIZE, Payload};
-use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::session::Registration;
-use vsrlog_core::storage::{WriteCommand, WriteOperation};
-use vsrlog_core::types::OpNumber;
-use vsrlog_core::{Action, ExecutorCommand, ProtocolConfig};
+use vsrlog_core::{Action, ProtocolConfig};
+use vsrlog_executor::ExecutorCommand;
+use vsrlog_format::entry::{ENTRY_HEADER_SIZE, EntryKind, EntryRange};
+use vsrlog_format::message::{HEADER_SIZE, Payload};
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::session::Registration;
+use vsrlog_format::storage::{WriteCommand, WriteOperation};
+use vsrlog_format::types::OpNumber;
 
 /// Four reads for the replica itself, and three for each peer.
 const MAX_READ_COUNT: usize = 4 + 3 * (MAX_REPLICA_COUNT - 1);

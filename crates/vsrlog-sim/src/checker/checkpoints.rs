@@ -8,10 +8,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::{Checkpoint, Manifest, MemoryChunkStore};
-use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore};
-use vsrlog_core::entry::EntryKind;
-use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_checkpoint::checkpoint::{Checkpoint, Manifest, MemoryChunkStore};
+use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore};
+use vsrlog_checkpoint::history_store::ChunkIdExt;
+use vsrlog_format::entry::EntryKind;
+use vsrlog_format::types::{OpNumber, ReplicaId};
 
 use super::bounds::check_bound;
 use super::log::LogChecker;

@@ -2,9 +2,9 @@
 //!
 //! The quorums are restated here, so that a mistake in the core's arithmetic is not shared.
 
-use vsrlog_core::message::RecoveryState;
-use vsrlog_core::quorum::{MemberRole, Membership};
-use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet};
+use vsrlog_format::message::RecoveryState;
+use vsrlog_format::quorum::{MemberRole, Membership};
+use vsrlog_format::types::{Epoch, ReplicaId, ReplicaSet};
 
 /// The voters of one epoch.
 #[derive(Clone, Copy, Debug)]

@@ -5,10 +5,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vsrlog_core::message::{RecoveryState, Role};
-use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::types::{Instant, OpNumber, ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, ReplicaStatus};
+use vsrlog_format::message::{RecoveryState, Role};
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId, View};
 
 use crate::cluster::Stage;
 use crate::network::Node;

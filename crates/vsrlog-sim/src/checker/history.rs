@@ -7,8 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use vsrlog_core::client::{CallError, Execution as Effect, Reply};
-use vsrlog_core::types::OpNumber;
+use vsrlog_client_core::{CallError, Execution as Effect, Reply};
+use vsrlog_format::types::OpNumber;
 
 use crate::application::Application;
 use crate::network::{ClientId, MAX_CLIENT_COUNT};

@@ -8,9 +8,11 @@
 
 use std::collections::BTreeMap;
 
-use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
-use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
-use vsrlog_core::types::{Epoch, OpNumber, ReplicaId, ReplicaSet, RequestNumber, SessionId, View};
+use vsrlog_format::entry::{Entry, EntryHeader, EntryKind, LogHead};
+use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
+use vsrlog_format::types::{
+    Epoch, OpNumber, ReplicaId, ReplicaSet, RequestNumber, SessionId, View,
+};
 
 use super::epochs::{EpochChecker, Quorums};
 use crate::network::Node;

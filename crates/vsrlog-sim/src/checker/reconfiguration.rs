@@ -3,11 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vsrlog_core::entry::{Entry, EntryKind};
-use vsrlog_core::message::{Message, Payload, RecoveryState, Role};
-use vsrlog_core::quorum::{MAX_REPLICA_COUNT, MemberRole, Membership};
-use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet, View};
 use vsrlog_core::{ProtocolConfig, ReplicaStatus, WaitReason};
+use vsrlog_format::entry::{Entry, EntryKind};
+use vsrlog_format::message::{Message, Payload, RecoveryState, Role};
+use vsrlog_format::quorum::{MAX_REPLICA_COUNT, MemberRole, Membership};
+use vsrlog_format::types::{Epoch, ReplicaId, ReplicaSet, View};
 
 use super::epochs::{CastVote, EpochChecker, Quorums};
 use crate::network::Node;

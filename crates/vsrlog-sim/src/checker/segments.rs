@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use vsrlog_core::checkpoint::CheckpointError;
-use vsrlog_core::history_store::{
+use vsrlog_checkpoint::checkpoint::CheckpointError;
+use vsrlog_checkpoint::history_store::{
     INVENTORY_FILE_NUMBER, STAGED_FILE_FLAG, SegmentFiles, SegmentId,
 };
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_storage::BLOCK_SIZE;
 
 use crate::network::Node;

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use vsrlog_core::ProtocolConfig;
-use vsrlog_core::entry::{EntryHeader, EntryKind};
-use vsrlog_core::message::Payload;
-use vsrlog_core::types::{Checksum, Instant, SessionId};
+use vsrlog_format::entry::{EntryHeader, EntryKind};
+use vsrlog_format::message::Payload;
+use vsrlog_format::types::{Checksum, Instant, SessionId};
 
 /// The value in `docs/guarantees.md`. It is not read from the code under test.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(4);

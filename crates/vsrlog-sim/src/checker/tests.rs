@@ -2,21 +2,20 @@
 
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{
+use vsrlog_checkpoint::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointWriter, MemoryChunkStore,
 };
-use vsrlog_core::client::{CallError, Execution as Effect, Reply};
-use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
-use vsrlog_core::message::{DoViewChange, Message, Payload, PrepareOk, RecoveryState, StartView};
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::state_machine::{ApplyContext, StateMachine};
-use vsrlog_core::storage::{StoredState, WriteCommand, WriteOperation};
-use vsrlog_core::types::{
+use vsrlog_client_core::{CallError, Execution as Effect, Reply};
+use vsrlog_core::{Action, Now, ProtocolConfig, Replica, ReplicaOptions, ReplicaStatus};
+use vsrlog_executor::ExecutorCommand;
+use vsrlog_executor::state_machine::{ApplyContext, StateMachine};
+use vsrlog_format::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use vsrlog_format::message::{DoViewChange, Message, Payload, PrepareOk, RecoveryState, StartView};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::storage::{StoredState, WriteCommand, WriteOperation};
+use vsrlog_format::types::{
     BootId, ClientAddress, ClientIdentity, ConnectionId, Epoch, Instant, OpNumber, ReplicaId,
     RequestNumber, Timestamp, View,
-};
-use vsrlog_core::{
-    Action, ExecutorCommand, Now, ProtocolConfig, Replica, ReplicaOptions, ReplicaStatus,
 };
 
 use super::bounds::QueueSizes;
@@ -421,7 +420,8 @@ fn is_outdated_after_log_reset(promised_view: u32) -> bool {
     };
     let promised = append_entry(&mut log, &parent, promised_view, EntryKind::Request, 2);
     let (mut checker, mut status) = (PromiseChecker::default(), create_status());
-    (status.role, status.standing) = (vsrlog_core::message::Role::Primary, RecoveryState::Verified);
+    (status.role, status.standing) =
+        (vsrlog_format::message::Role::Primary, RecoveryState::Verified);
     (status.view, status.synced_op) = (promised.view, promised.op);
     checker.check_step(&status, &[], &log);
 

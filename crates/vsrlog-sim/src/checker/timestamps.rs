@@ -14,12 +14,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vsrlog_core::entry::{Entry, EntryKind};
-use vsrlog_core::message::{Payload, Role, SteadyState};
-use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
-use vsrlog_core::state_machine::ApplyContext;
-use vsrlog_core::types::{BootId, Instant, OpNumber, ReplicaId, ReplicaSet, Timestamp};
 use vsrlog_core::{Action, ProtocolConfig, ReplicaStatus};
+use vsrlog_executor::state_machine::ApplyContext;
+use vsrlog_format::entry::{Entry, EntryKind};
+use vsrlog_format::message::{Payload, Role, SteadyState};
+use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
+use vsrlog_format::types::{BootId, Instant, OpNumber, ReplicaId, ReplicaSet, Timestamp};
 
 use crate::clock::get_true_wall_time;
 

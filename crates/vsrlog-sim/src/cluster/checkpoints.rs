@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, CheckpointJob, Checkpointer};
+use vsrlog_checkpoint::checkpoint::{ChunkCommand, ChunkId, ChunkStore, ChunkWorker};
+use vsrlog_checkpoint::history_store::{HistoryWorker, HistoryWorkerId, TieredStore};
 use vsrlog_core::FatalError;
-use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointJob, Checkpointer};
-use vsrlog_core::checkpoint::{ChunkCommand, ChunkId, ChunkStore, ChunkWorker};
-use vsrlog_core::entry::EntryKind;
-use vsrlog_core::history_store::{HistoryWorker, HistoryWorkerId, TieredStore};
-use vsrlog_core::operator::OperatorCommand;
-use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_format::entry::EntryKind;
+use vsrlog_format::operator::OperatorCommand;
+use vsrlog_format::types::{OpNumber, ReplicaId};
 use vsrlog_storage::{BLOCK_SIZE, CHUNK_FILE_NAME, Storage};
 
 use super::Cluster;

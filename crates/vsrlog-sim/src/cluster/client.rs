@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vsrlog_core::client::{
-    self, CallError, Client, ClientAction, Execution, RandomSource, ReadTarget, Reply, Topology,
+use vsrlog_client_core::{
+    CallError, Client, ClientAction, Execution, RandomSource, ReadTarget, Reply, Topology,
 };
-use vsrlog_core::entry::Body;
-use vsrlog_core::message::{CLIENT, Message, Payload, StatusQuery};
-use vsrlog_core::operator::{
+use vsrlog_executor::state_machine::StateMachine;
+use vsrlog_format::entry::Body;
+use vsrlog_format::message::{CLIENT, Message, Payload, StatusQuery};
+use vsrlog_format::operator::{
     ChangeRefusal, OperatorCommand, OperatorError, decode_result, encode_command,
 };
-use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::state_machine::StateMachine;
-use vsrlog_core::types::{
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::{
     ClientAddress, ClientIdentity, ClientRole, ConnectionId, Instant, OpNumber, ReplicaId,
     ReplicaSet,
 };
@@ -88,7 +88,7 @@ pub(super) struct ClientHost {
     dialed: ReplicaSet,
     /// The client whose certificate this one has, if it is a clone.
     original: Option<ClientId>,
-    pending_calls: BTreeMap<client::CallId, CallId>,
+    pending_calls: BTreeMap<vsrlog_client_core::CallId, CallId>,
     connections: [Option<ConnectionId>; MAX_REPLICA_COUNT],
     /// The earliest scheduled [`Event::ClientTimer`].
     timer: Option<Instant>,

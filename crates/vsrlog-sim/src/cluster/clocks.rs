@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use vsrlog_core::state_machine::StateMachine;
-use vsrlog_core::types::{Instant, OpNumber, ReplicaId, Timestamp};
+use vsrlog_executor::state_machine::StateMachine;
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId, Timestamp};
 
 use super::Cluster;
 use crate::checker::timestamps::MonotonicFault;

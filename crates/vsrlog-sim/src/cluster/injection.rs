@@ -1,8 +1,8 @@
 //! Client messages without a client, for scripts that need more sessions than there are clients.
 
-use vsrlog_core::entry::Body;
-use vsrlog_core::message::{CLIENT, Message, Payload, Request};
-use vsrlog_core::types::{ReplicaId, View};
+use vsrlog_format::entry::Body;
+use vsrlog_format::message::{CLIENT, Message, Payload, Request};
+use vsrlog_format::types::{ReplicaId, View};
 
 use super::Cluster;
 use crate::checker::history::CallKind;

@@ -1,7 +1,7 @@
 //! Sending and delivering packets, and the network's part of the scripting interface.
 
-use vsrlog_core::message::Message;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::message::Message;
+use vsrlog_format::types::ReplicaId;
 
 use super::host::Input;
 use super::{Cluster, Event};
@@ -162,7 +162,7 @@ impl Cluster {
             (_, Node::Client(client)) => self.deliver_to_client(client, message),
             (Node::Replica(_), Node::Replica(replica)) => {
                 self.health.record_arrival(replica, self.now);
-                if let vsrlog_core::message::Payload::Heartbeat(heartbeat) = &mut message.payload
+                if let vsrlog_format::message::Payload::Heartbeat(heartbeat) = &mut message.payload
                     && self.hosts[replica.to_index()].are_digests_hidden
                 {
                     heartbeat.checkpoint_digest = 0;

@@ -3,9 +3,9 @@
 //! Its messages bypass the network, because a poll has no state that a lost message could affect.
 //! The id of each poll is the op that it asks for.
 
-use vsrlog_core::entry::Body;
-use vsrlog_core::message::{CLIENT, Message, Payload, RecoveryState, RequestEntries, StaleRead};
-use vsrlog_core::types::{ClientAddress, ConnectionId, OpNumber, ReplicaId};
+use vsrlog_format::entry::Body;
+use vsrlog_format::message::{CLIENT, Message, Payload, RecoveryState, RequestEntries, StaleRead};
+use vsrlog_format::types::{ClientAddress, ConnectionId, OpNumber, ReplicaId};
 
 use super::Cluster;
 use super::host::Input;

@@ -1,8 +1,8 @@
 //! Membership changes and binary versions in the scripting interface.
 
-use vsrlog_core::operator::{MembershipChange, OperatorCommand};
-use vsrlog_core::quorum::{Member, MemberRole, Membership};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::operator::{MembershipChange, OperatorCommand};
+use vsrlog_format::quorum::{Member, MemberRole, Membership};
+use vsrlog_format::types::ReplicaId;
 
 use super::Cluster;
 use crate::network::{ClientId, Node};

@@ -31,11 +31,11 @@ use std::fmt;
 use std::time::Duration;
 
 use fastrand::Rng;
-use vsrlog_core::entry::EntryHeader;
-use vsrlog_core::message::{Message, Payload, RecoveryState, Role};
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::{Epoch, Instant, OpNumber, ReplicaId, View};
 use vsrlog_core::{ReplicaStatus, WaitReason};
+use vsrlog_format::entry::EntryHeader;
+use vsrlog_format::message::{Message, Payload, RecoveryState, Role};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::{Epoch, Instant, OpNumber, ReplicaId, View};
 
 use self::client::ClientHost;
 pub use self::client::{Answer, CallOptions, ClientLocation};

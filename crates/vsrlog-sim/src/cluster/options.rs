@@ -3,9 +3,9 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use vsrlog_client_core::ClientConfig;
 use vsrlog_core::ProtocolConfig;
-use vsrlog_core::client::ClientConfig;
-use vsrlog_core::entry::ENTRY_HEADER_SIZE;
+use vsrlog_format::entry::ENTRY_HEADER_SIZE;
 use vsrlog_storage::StorageOptions;
 
 use crate::application::Application;

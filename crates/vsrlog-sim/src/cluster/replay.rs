@@ -1,10 +1,10 @@
 //! Binaries with changed logic, and the check that their replay reaches neither a client nor the disk.
 
-use vsrlog_core::entry::EntryKind;
-use vsrlog_core::message::{ExecutableState, Message, Payload, ReplayReport, ReplayStage};
-use vsrlog_core::storage::{StoredState, WriteOperation};
-use vsrlog_core::types::{OpNumber, ReplicaId, ReplicaSet};
 use vsrlog_core::{Action, ProtocolConfig, TraceEvent};
+use vsrlog_format::entry::EntryKind;
+use vsrlog_format::message::{ExecutableState, Message, Payload, ReplayReport, ReplayStage};
+use vsrlog_format::storage::{StoredState, WriteOperation};
+use vsrlog_format::types::{OpNumber, ReplicaId, ReplicaSet};
 
 use super::Cluster;
 use super::host::Host;

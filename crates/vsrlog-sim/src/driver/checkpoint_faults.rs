@@ -1,8 +1,8 @@
 //! The faults that concern checkpoints: damaged chunks, replicas that fall behind the trimmed log,
 //! and nondeterministic state machines.
 
-use vsrlog_core::types::ReplicaId;
 use vsrlog_core::{FatalError, TraceEvent};
+use vsrlog_format::types::ReplicaId;
 
 use super::Driver;
 use super::faults::{Fault, FaultEnd};

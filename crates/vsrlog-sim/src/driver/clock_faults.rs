@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use vsrlog_core::operator::OperatorCommand;
-use vsrlog_core::types::{Instant, ReplicaId, Timestamp};
+use vsrlog_format::operator::OperatorCommand;
+use vsrlog_format::types::{Instant, ReplicaId, Timestamp};
 
 use super::faults::{Fault, FaultEnd};
 use super::liveness::StaleExpectation;

@@ -4,7 +4,7 @@
 //! waits. Only silent rollbacks are limited, and the cluster enforces that limit at each boot, when
 //! it knows whether a disk has really lost something.
 
-use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_format::types::{OpNumber, ReplicaId};
 use vsrlog_storage::{BLOCK_SIZE, Disk, SUPERBLOCK_FILE_NAMES};
 
 use super::Driver;

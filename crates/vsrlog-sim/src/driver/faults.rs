@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use vsrlog_core::operator::OperatorCommand;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::operator::OperatorCommand;
+use vsrlog_format::types::ReplicaId;
 
 use super::membership_faults::LAST_VERSION;
 use super::{Driver, Step};

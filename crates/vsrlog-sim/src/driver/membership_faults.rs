@@ -1,8 +1,8 @@
 //! An operator who changes the membership at random, and binaries of several versions.
 
-use vsrlog_core::operator::MembershipChange;
-use vsrlog_core::quorum::{INITIAL_VERSION, Member, MemberRole};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::operator::MembershipChange;
+use vsrlog_format::quorum::{INITIAL_VERSION, Member, MemberRole};
+use vsrlog_format::types::ReplicaId;
 
 use super::Driver;
 use crate::cluster::membership::keeps_all_members;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use vsrlog_core::message::Payload;
-use vsrlog_core::types::{ReplicaId, ReplicaSet};
+use vsrlog_format::message::Payload;
+use vsrlog_format::types::{ReplicaId, ReplicaSet};
 
 use super::Driver;
 use super::faults::{Fault, FaultEnd};

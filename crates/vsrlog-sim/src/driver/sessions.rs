@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use vsrlog_core::entry::EntryKind;
-use vsrlog_core::types::{ReplicaId, View};
+use vsrlog_format::entry::EntryKind;
+use vsrlog_format::types::{ReplicaId, View};
 
 use super::Driver;
 use crate::network::ClientId;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use vsrlog_client_core::ReadTarget;
 use vsrlog_core::ProtocolConfig;
-use vsrlog_core::client::ReadTarget;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::types::ReplicaId;
 
 use super::Driver;
 use crate::cluster::{CallOptions, ClientLocation};

@@ -15,7 +15,7 @@
 //!   become verified, and its log is a prefix of the detailed model's. Likewise a quorum contains no
 //!   verified voter that it does not need.
 
-use vsrlog_core::message::RecoveryState;
+use vsrlog_format::message::RecoveryState;
 
 use super::ProtocolModel;
 use super::options::Detail;

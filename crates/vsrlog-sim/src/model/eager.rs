@@ -5,7 +5,7 @@
 //! their messages violates nothing that the eager schedule does not. They are not atomic: each
 //! answer is recorded when its sender could give it, and outlives that sender's later faults.
 
-use vsrlog_core::message::RecoveryState;
+use vsrlog_format::message::RecoveryState;
 
 use super::ProtocolModel;
 use super::coverage::Event;

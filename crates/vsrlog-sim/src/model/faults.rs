@@ -2,7 +2,7 @@
 //!
 //! A crash needs no step of its own: a replica that takes no steps is down, paused or cut off.
 
-use vsrlog_core::message::RecoveryState;
+use vsrlog_format::message::RecoveryState;
 
 use super::ProtocolModel;
 use super::coverage::Event;

@@ -32,7 +32,7 @@ pub use resumption::{
 };
 pub use search::{Counterexample, Report, check_exhaustively, check_random_walks};
 use stateright::{Model, Property};
-use vsrlog_core::quorum::Membership;
+use vsrlog_format::quorum::Membership;
 
 use self::coverage::Coverage;
 use self::state::State;

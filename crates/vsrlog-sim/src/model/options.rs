@@ -4,8 +4,8 @@ use std::fmt;
 
 use clap::{Args, ValueEnum};
 use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
-use vsrlog_core::quorum::{MAX_VOTER_COUNT, Membership};
-use vsrlog_core::types::Epoch;
+use vsrlog_format::quorum::{MAX_VOTER_COUNT, Membership};
+use vsrlog_format::types::Epoch;
 
 use super::state::MAX_VIEW;
 

@@ -8,8 +8,8 @@
 use std::fmt;
 use std::mem::offset_of;
 
-use vsrlog_core::message::RecoveryState;
-use vsrlog_core::quorum::MAX_VOTER_COUNT;
+use vsrlog_format::message::RecoveryState;
+use vsrlog_format::quorum::MAX_VOTER_COUNT;
 use zerocopy::{Immutable, IntoBytes};
 
 use super::identity::implement_identity;

@@ -10,7 +10,7 @@
 //! in the quorum only disables steps, and so does a delay of `StartView`. Selecting again is then
 //! the same as changing to another view.
 
-use vsrlog_core::message::RecoveryState;
+use vsrlog_format::message::RecoveryState;
 
 use super::ProtocolModel;
 use super::coverage::Event;

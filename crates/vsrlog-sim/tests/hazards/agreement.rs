@@ -1,8 +1,8 @@
 //! Schedules that lose a committed entry, fork the log or return a stale read in other protocols.
 
-use vsrlog_core::message::{Payload, RecoveryState, Role};
-use vsrlog_core::types::View;
 use vsrlog_core::{ProtocolConfig, TraceEvent, WaitReason};
+use vsrlog_format::message::{Payload, RecoveryState, Role};
+use vsrlog_format::types::View;
 use vsrlog_sim::{A, B, C, ClientLocation, Cluster, ClusterOptions, D, E, F, LinkState, Stage};
 
 use crate::script::*;

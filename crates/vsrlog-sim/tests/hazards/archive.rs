@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_sim::{A, ArchiveFaults, B, C, Cluster, ClusterOptions};
 
 use crate::history::{assert_history_is_readable, commit_checkpoints, create_options};

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use vsrlog_core::client::CallError;
-use vsrlog_core::message::{Payload, RejectionReason, ViewChangeReason};
-use vsrlog_core::types::{ReplicaId, View};
+use vsrlog_checkpoint::history_store::ChunkIdExt;
+use vsrlog_client_core::CallError;
+use vsrlog_format::message::{Payload, RejectionReason, ViewChangeReason};
+use vsrlog_format::types::{ReplicaId, View};
 use vsrlog_sim::{A, B, C, CallId, CallOptions, ClientId, Cluster, ClusterOptions};
 use vsrlog_sim::{HistoryOptions, LinkState, Stage};
 use vsrlog_storage::format_history_file_name;

@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use vsrlog_core::ProtocolConfig;
-use vsrlog_core::entry::ENTRY_HEADER_SIZE;
-use vsrlog_core::message::{Payload, Register, Request, Role};
-use vsrlog_core::types::{RequestNumber, SessionId, View};
+use vsrlog_format::entry::ENTRY_HEADER_SIZE;
+use vsrlog_format::message::{Payload, Register, Request, Role};
+use vsrlog_format::types::{RequestNumber, SessionId, View};
 use vsrlog_sim::{A, B, C, D, E, F};
 use vsrlog_sim::{CallId, ClientId, Cluster, ClusterOptions, MIN_PAYLOAD_SIZE, Stage};
 

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use vsrlog_core::TraceEvent;
-use vsrlog_core::entry::{Body, EntryKind};
-use vsrlog_core::message::Payload;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::entry::{Body, EntryKind};
+use vsrlog_format::message::Payload;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_sim::{
     A, B, Bottleneck, C, CallId, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions,
     Packet, RuleId,

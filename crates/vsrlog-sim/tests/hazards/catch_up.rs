@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use vsrlog_core::message::{Payload, TrafficClass};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::message::{Payload, TrafficClass};
+use vsrlog_format::types::ReplicaId;
 use vsrlog_sim::{
     A, Bottleneck, CallOptions, ClientId, Cluster, ClusterOptions, D, E, F, Packet, Stage,
 };

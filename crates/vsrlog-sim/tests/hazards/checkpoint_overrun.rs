@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use vsrlog_core::entry::{ENTRY_HEADER_SIZE, EntryKind};
-use vsrlog_core::memory::{MemoryBudget, UNSAVED_BYTES_PER_ENTRY_BYTE};
-use vsrlog_core::types::View;
 use vsrlog_core::{ProtocolConfig, TraceEvent};
+use vsrlog_format::entry::{ENTRY_HEADER_SIZE, EntryKind};
+use vsrlog_format::memory::{MemoryBudget, UNSAVED_BYTES_PER_ENTRY_BYTE};
+use vsrlog_format::types::View;
 use vsrlog_sim::{A, B, ClientId, Cluster, MIN_PAYLOAD_SIZE, Stage};
 
 use crate::script::*;

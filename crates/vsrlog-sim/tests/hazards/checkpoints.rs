@@ -5,11 +5,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use vsrlog_core::checkpoint::ChunkId;
-use vsrlog_core::entry::{Entry, EntryKind};
-use vsrlog_core::message::{Payload, RecoveryState, Role, TrafficClass};
-use vsrlog_core::types::{ReplicaId, View};
+use vsrlog_checkpoint::checkpoint::ChunkId;
 use vsrlog_core::{ProtocolConfig, TraceEvent};
+use vsrlog_format::entry::{Entry, EntryKind};
+use vsrlog_format::message::{Payload, RecoveryState, Role, TrafficClass};
+use vsrlog_format::types::{ReplicaId, View};
 use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, D, E, F, Packet, RuleId, Stage};
 use vsrlog_storage::Disk;
 

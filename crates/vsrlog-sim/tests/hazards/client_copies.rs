@@ -1,9 +1,9 @@
 //! Large requests of which the client sends the primary a copy.
 
 use vsrlog_core::TraceEvent;
-use vsrlog_core::entry::{Body, EntryKind};
-use vsrlog_core::message::Payload;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::entry::{Body, EntryKind};
+use vsrlog_format::message::Payload;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_sim::{A, B, C, CallId, CallOptions, ClientId, ClientLocation, Cluster, RuleId};
 
 use crate::script::{Script, is_sent_to, match_packets, start_cluster};

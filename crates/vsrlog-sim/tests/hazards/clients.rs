@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use vsrlog_core::client::{CallError, Execution};
-use vsrlog_core::entry::EntryKind;
-use vsrlog_core::message::{
+use vsrlog_client_core::{CallError, Execution};
+use vsrlog_core::{ProtocolConfig, TraceEvent};
+use vsrlog_format::entry::EntryKind;
+use vsrlog_format::message::{
     CloseSession, EntryPoints, Payload, RejectionReason, Request, Role, ViewNotification,
 };
-use vsrlog_core::types::{Instant, ReplicaSet, RequestNumber, SessionId, View};
-use vsrlog_core::{ProtocolConfig, TraceEvent};
+use vsrlog_format::types::{Instant, ReplicaSet, RequestNumber, SessionId, View};
 use vsrlog_sim::{
     A, B, C, CallOptions, ClientLocation, Cluster, ClusterOptions, D, E, F, LinkState,
     MIN_PAYLOAD_SIZE, Node,

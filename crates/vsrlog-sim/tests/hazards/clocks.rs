@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use vsrlog_core::entry::EntryKind;
-use vsrlog_core::operator::OperatorCommand;
-use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_core::{ClockWarning, ProtocolConfig, TraceEvent};
+use vsrlog_format::entry::EntryKind;
+use vsrlog_format::operator::OperatorCommand;
+use vsrlog_format::types::{OpNumber, ReplicaId};
 use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, D, E, F, get_true_wall_time};
 
 use crate::script::*;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use vsrlog_client_core::Execution;
 use vsrlog_core::TraceEvent;
-use vsrlog_core::client::Execution;
-use vsrlog_core::message::Payload;
+use vsrlog_format::message::Payload;
 use vsrlog_sim::{
     A, B, Bottleneck, C, CallId, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions,
     Stage,

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use vsrlog_core::message::RecoveryState;
-use vsrlog_core::quorum::{MAX_VOTER_COUNT, Membership};
-use vsrlog_core::types::Epoch;
 use vsrlog_core::{ProtocolConfig, TraceEvent};
+use vsrlog_format::message::RecoveryState;
+use vsrlog_format::quorum::{MAX_VOTER_COUNT, Membership};
+use vsrlog_format::types::Epoch;
 use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, D, E, F, Stage};
 
 use crate::script::*;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use vsrlog_core::TraceEvent;
-use vsrlog_core::message::Payload;
-use vsrlog_core::types::View;
+use vsrlog_format::message::Payload;
+use vsrlog_format::types::View;
 use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, D, E, F};
 
 use crate::script::*;

@@ -1,10 +1,10 @@
 //! Replicas whose states have diverged, the verdicts on them, and `keep-state`.
 
-use vsrlog_core::client::{CallError, ReadTarget};
-use vsrlog_core::message::{Payload, RejectionReason};
-use vsrlog_core::operator::OperatorCommand;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_client_core::{CallError, ReadTarget};
 use vsrlog_core::{FatalError, TraceEvent, WaitReason};
+use vsrlog_format::message::{Payload, RejectionReason};
+use vsrlog_format::operator::OperatorCommand;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_sim::{
     A, B, C, CallOptions, ClientId, Cluster, ClusterOptions, HistoryOptions, Nondeterminism, Stage,
 };

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use vsrlog_core::entry::EntryKind;
-use vsrlog_core::message::{BundleReader, Payload};
-use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent};
+use vsrlog_format::entry::EntryKind;
+use vsrlog_format::message::{BundleReader, Payload};
+use vsrlog_format::types::{ReplicaId, View};
 use vsrlog_sim::{
     A, B, C, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions, D, E, F,
 };

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use vsrlog_checkpoint::history_store::HistoryLimits;
 use vsrlog_core::WaitReason;
-use vsrlog_core::history_store::HistoryLimits;
-use vsrlog_core::message::{Payload, RecoveryState};
-use vsrlog_core::operator::OperatorCommand;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::message::{Payload, RecoveryState};
+use vsrlog_format::operator::OperatorCommand;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_sim::{A, B, C, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions, D, E};
 use vsrlog_sim::{ArchiveFaults, HistoryOptions, Stage};
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use vsrlog_core::message::{Payload, RecoveryState, ViewChangeReason};
-use vsrlog_core::operator::OperatorCommand;
-use vsrlog_core::types::ReplicaId;
 use vsrlog_core::{ProtocolConfig, WaitReason};
+use vsrlog_format::message::{Payload, RecoveryState, ViewChangeReason};
+use vsrlog_format::operator::OperatorCommand;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, D, E, F, Stage};
 
 use crate::script::*;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use vsrlog_checkpoint::history_store::{HistoryStatus, SegmentId};
 use vsrlog_core::TraceEvent;
-use vsrlog_core::history_store::{HistoryStatus, SegmentId};
-use vsrlog_core::message::Payload;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::message::Payload;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_sim::{A, ArchiveFaults, B, C, ClientId, Cluster, ClusterOptions, D, E, F};
 use vsrlog_sim::{HistoryOptions, Nondeterminism, RuleId, Stage};
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use vsrlog_core::operator::MembershipChange;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::operator::MembershipChange;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_sim::{A, ArchiveFaults, B, C, ClientId, Cluster, ClusterOptions, D, E, F, Stage};
 use vsrlog_storage::{Disk, RESERVE_DIRECTORY_NAME, format_history_file_name};
 

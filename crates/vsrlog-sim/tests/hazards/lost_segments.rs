@@ -1,7 +1,7 @@
 //! Segments of the history that every voter has lost, and files that a replica has forgotten.
 
-use vsrlog_core::history_store::HistoryLimits;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_checkpoint::history_store::HistoryLimits;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_sim::{A, ArchiveFaults, B, C, Cluster, ClusterOptions, F, HistoryOptions, Stage};
 use vsrlog_storage::format_history_file_name;
 

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use vsrlog_core::message::{Payload, RecoveryState, Role};
-use vsrlog_core::operator::{ChangeRefusal, MembershipChange, OperatorError, decode_result};
-use vsrlog_core::quorum::{Durability, InvalidMembership, MemberRole};
-use vsrlog_core::types::{Epoch, ReplicaId, View};
 use vsrlog_core::{FatalError, ProtocolConfig, TraceEvent, WaitReason};
+use vsrlog_format::message::{Payload, RecoveryState, Role};
+use vsrlog_format::operator::{ChangeRefusal, MembershipChange, OperatorError, decode_result};
+use vsrlog_format::quorum::{Durability, InvalidMembership, MemberRole};
+use vsrlog_format::types::{Epoch, ReplicaId, View};
 use vsrlog_sim::{
     A, B, BootFailure, C, ClientId, Cluster, ClusterOptions, D, E, F, Nondeterminism, Stage,
 };

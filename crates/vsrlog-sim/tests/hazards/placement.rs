@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use vsrlog_core::message::{Payload, Role};
-use vsrlog_core::operator::{OperatorCommand, OperatorError, OperatorReply};
-use vsrlog_core::operator::{OperatorResult, decode_result};
-use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent};
+use vsrlog_format::message::{Payload, Role};
+use vsrlog_format::operator::{OperatorCommand, OperatorError, OperatorReply};
+use vsrlog_format::operator::{OperatorResult, decode_result};
+use vsrlog_format::types::{ReplicaId, View};
 use vsrlog_sim::{
     A, B, Bottleneck, C, CallOptions, ClientId, Cluster, ClusterOptions, D, E, F, Stage,
 };

@@ -4,10 +4,10 @@
 
 use std::time::Duration;
 
-use vsrlog_core::entry::EntryKind;
-use vsrlog_core::message::{Payload, RecoveryState, Role, TrafficClass};
-use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent, WaitReason};
+use vsrlog_format::entry::EntryKind;
+use vsrlog_format::message::{Payload, RecoveryState, Role, TrafficClass};
+use vsrlog_format::types::{ReplicaId, View};
 use vsrlog_sim::{A, B, C, CallOptions, Cluster, ClusterOptions, D, E, F};
 use vsrlog_sim::{LinkState, Packet, Stage, get_true_wall_time};
 

@@ -1,6 +1,6 @@
 //! A cluster whose executable has never changed replaces all its disks during a replay.
 
-use vsrlog_core::message::RecoveryState;
+use vsrlog_format::message::RecoveryState;
 use vsrlog_sim::{A, B, C, Cluster, Stage};
 
 use crate::replay::*;

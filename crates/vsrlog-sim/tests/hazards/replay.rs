@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use vsrlog_core::entry::EntryKind;
-use vsrlog_core::message::{Payload, RecoveryState};
-use vsrlog_core::operator::OperatorCommand;
-use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_core::{FatalError, TraceEvent, WaitReason};
+use vsrlog_format::entry::EntryKind;
+use vsrlog_format::message::{Payload, RecoveryState};
+use vsrlog_format::operator::OperatorCommand;
+use vsrlog_format::types::{OpNumber, ReplicaId};
 use vsrlog_sim::{
     A, B, C, ChangedLogic, ClientId, Cluster, ClusterOptions, HistoryOptions, Nondeterminism, Stage,
 };

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use vsrlog_core::message::RecoveryState;
-use vsrlog_core::operator::OperatorCommand;
-use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_core::{FatalError, TraceEvent, WaitReason};
+use vsrlog_format::message::RecoveryState;
+use vsrlog_format::operator::OperatorCommand;
+use vsrlog_format::types::{OpNumber, ReplicaId};
 use vsrlog_sim::{
     A, B, C, CallOptions, ClientId, Cluster, ClusterOptions, HistoryOptions, Nondeterminism, Stage,
 };

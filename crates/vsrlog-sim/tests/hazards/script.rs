@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use vsrlog_core::entry::{EntryKind, EntryRange, LogHead};
-use vsrlog_core::message::{Payload, Role};
-use vsrlog_core::types::{OpNumber, ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent};
+use vsrlog_format::entry::{EntryKind, EntryRange, LogHead};
+use vsrlog_format::message::{Payload, Role};
+use vsrlog_format::types::{OpNumber, ReplicaId, View};
 use vsrlog_sim::{A, B, C, D, E, F};
 use vsrlog_sim::{
     Answer, CallId, ClientId, Cluster, ClusterOptions, LinkState, Node, Packet, RuleId,

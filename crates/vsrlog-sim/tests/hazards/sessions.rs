@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use vsrlog_client_core::{CallError, Execution};
 use vsrlog_core::ProtocolConfig;
-use vsrlog_core::client::{CallError, Execution};
-use vsrlog_core::entry::EntryKind;
-use vsrlog_core::message::{Payload, Rejection, RejectionReason};
+use vsrlog_format::entry::EntryKind;
+use vsrlog_format::message::{Payload, Rejection, RejectionReason};
 use vsrlog_sim::{A, C, ClientId, ClientLocation, Cluster, ClusterOptions};
 
 use crate::script::*;

@@ -1,7 +1,7 @@
 //! Checks the table of cluster sizes in `docs/guarantees.md`, at each limit and one beyond it.
 
-use vsrlog_core::message::RecoveryState;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::message::RecoveryState;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_sim::{ClientId, Cluster, ClusterOptions};
 
 use crate::script::*;

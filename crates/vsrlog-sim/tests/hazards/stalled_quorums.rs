@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use vsrlog_core::TraceEvent;
-use vsrlog_core::message::{Payload, ViewChangeReason};
-use vsrlog_core::operator::OperatorCommand;
-use vsrlog_core::types::{ReplicaId, View};
+use vsrlog_format::message::{Payload, ViewChangeReason};
+use vsrlog_format::operator::OperatorCommand;
+use vsrlog_format::types::{ReplicaId, View};
 use vsrlog_sim::{A, B, Bottleneck, C, CallId, CallOptions, ClientId, Cluster, ClusterOptions};
 use vsrlog_sim::{D, E, F, LinkState, Nondeterminism, Stage};
 use vsrlog_storage::format_history_file_name;

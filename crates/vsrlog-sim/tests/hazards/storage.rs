@@ -1,8 +1,8 @@
 //! Torn, lost, damaged and unreadable data on disk.
 
-use vsrlog_core::message::{Payload, RecoveryState, Role};
-use vsrlog_core::types::{OpNumber, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent, WaitReason};
+use vsrlog_format::message::{Payload, RecoveryState, Role};
+use vsrlog_format::types::{OpNumber, View};
 use vsrlog_sim::{
     A, B, BootFailure, C, CallOptions, Cluster, ClusterOptions, D, DiskImage, E, F, Stage,
 };

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use vsrlog_core::entry::EntryKind;
-use vsrlog_core::operator::OperatorCommand;
-use vsrlog_core::types::{Instant, ReplicaId};
+use vsrlog_format::entry::EntryKind;
+use vsrlog_format::operator::OperatorCommand;
+use vsrlog_format::types::{Instant, ReplicaId};
 use vsrlog_sim::{A, B, C, CallOptions, ClientId, Cluster, ClusterOptions, Stage};
 
 use crate::script::*;

@@ -1,10 +1,10 @@
 //! Transfers over slow or paused links, and the last ways to replace a checkpoint that is damaged
 //! everywhere.
 
-use vsrlog_core::entry::EntryKind;
-use vsrlog_core::message::{Payload, Role, TrafficClass};
-use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_core::{FatalError, TraceEvent};
+use vsrlog_format::entry::EntryKind;
+use vsrlog_format::message::{Payload, Role, TrafficClass};
+use vsrlog_format::types::{ReplicaId, View};
 use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, D, DiskFaults, E, F, Packet, Stage};
 
 use crate::checkpoints::{assert_recovery, limit_window, start_with_checkpoints, trim_logs_beyond};

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use vsrlog_core::types::Checksum;
+use vsrlog_format::types::Checksum;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use super::table::{Changes, SLOTS_PER_PAGE, Slot};

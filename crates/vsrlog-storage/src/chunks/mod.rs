@@ -17,11 +17,13 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::block::{
+use vsrlog_checkpoint::checkpoint::block::{
     PAYLOAD_SIZE, count_chunk_blocks, decode_block, encode_block,
 };
-use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE, Manifest};
-use vsrlog_core::storage::StoredState;
+use vsrlog_checkpoint::checkpoint::{
+    CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE, Manifest,
+};
+use vsrlog_format::storage::StoredState;
 
 pub use self::index_files::CHUNK_INDEX_FILE_NAMES;
 use self::index_files::IndexFiles;

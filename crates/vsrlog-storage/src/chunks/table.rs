@@ -8,11 +8,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
 
-use vsrlog_core::checkpoint::{ChunkId, MAX_CHUNK_SIZE};
+use vsrlog_checkpoint::checkpoint::block::count_chunk_blocks;
+use vsrlog_checkpoint::checkpoint::{ChunkId, MAX_CHUNK_SIZE};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::allocator::BlockAllocator;
-use vsrlog_core::checkpoint::block::count_chunk_blocks;
 
 pub(super) const SLOTS_PER_PAGE: usize = 84;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use fastrand::Rng;
-use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore};
+use vsrlog_checkpoint::checkpoint::{CheckpointError, ChunkId, ChunkStore};
 use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk, WriteFault};
 use vsrlog_storage::{CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, Disk, Storage};
 

@@ -5,9 +5,9 @@ use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use vsrlog_core::checkpoint::block::PAYLOAD_SIZE;
-use vsrlog_core::checkpoint::{ChunkId, ChunkStore};
-use vsrlog_core::storage::{DiskState, DurableState};
+use vsrlog_checkpoint::checkpoint::block::PAYLOAD_SIZE;
+use vsrlog_checkpoint::checkpoint::{ChunkId, ChunkStore};
+use vsrlog_format::storage::{DiskState, DurableState};
 use vsrlog_storage::memory_disk::MemoryDisk;
 use vsrlog_storage::{
     BLOCK_SIZE, Block, CHUNK_FILE_NAME, Disk, DiskSpace, Storage, StorageOptions, format_directory,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
-use vsrlog_core::checkpoint::{
+use vsrlog_checkpoint::checkpoint::{
     CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE, MirroredChunkStore,
 };
 use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk, WriteFault};

@@ -1,7 +1,7 @@
 //! Damage to synced data: detection, repair and scrubbing.
 
-use vsrlog_core::storage::{DurableState, ReadOutcome, WriteOperation};
-use vsrlog_core::types::{OpNumber, View};
+use vsrlog_format::storage::{DurableState, ReadOutcome, WriteOperation};
+use vsrlog_format::types::{OpNumber, View};
 use vsrlog_storage::memory_disk::{MemoryDisk, WriteFault};
 use vsrlog_storage::{
     BLOCK_SIZE, LogIterator, SUPERBLOCK_FILE_NAMES, StorageError, StorageOptions,

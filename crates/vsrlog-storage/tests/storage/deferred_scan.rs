@@ -1,7 +1,7 @@
 //! A boot that leaves the log before the checkpoint to a later scan.
 
-use vsrlog_core::storage::ReadOutcome;
-use vsrlog_core::types::OpNumber;
+use vsrlog_format::storage::ReadOutcome;
+use vsrlog_format::types::OpNumber;
 use vsrlog_storage::StorageOptions;
 
 use crate::fixture::*;

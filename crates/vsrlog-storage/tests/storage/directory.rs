@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{ChunkId, ChunkStore};
-use vsrlog_core::quorum::{Membership, MembershipRecord};
-use vsrlog_core::storage::{DurableState, StoredState, WriteCommand, WriteOperation};
-use vsrlog_core::types::{Checksum, Epoch, ReplicaId, View};
+use vsrlog_checkpoint::checkpoint::{ChunkId, ChunkStore};
+use vsrlog_format::quorum::{Membership, MembershipRecord};
+use vsrlog_format::storage::{DurableState, StoredState, WriteCommand, WriteOperation};
+use vsrlog_format::types::{Checksum, Epoch, ReplicaId, View};
 use vsrlog_storage::memory_disk::MemoryDisk;
 use vsrlog_storage::{
     Block, Disk, LogIterator, ReplicaIdentity, SUPERBLOCK_FILE_NAMES, Storage, StorageError,

@@ -6,10 +6,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use vsrlog_core::checkpoint::{ChunkId, ChunkStore};
-use vsrlog_core::entry::{EntryRange, LogHead};
-use vsrlog_core::storage::{DurableState, WriteOperation};
-use vsrlog_core::types::OpNumber;
+use vsrlog_checkpoint::checkpoint::{ChunkId, ChunkStore};
+use vsrlog_format::entry::{EntryRange, LogHead};
+use vsrlog_format::storage::{DurableState, WriteOperation};
+use vsrlog_format::types::OpNumber;
 use vsrlog_storage::{BLOCK_SIZE, StorageOptions};
 use vsrlog_storage::{Block, Disk, FileDisk, LogIterator, Storage, StorageError, format_directory};
 

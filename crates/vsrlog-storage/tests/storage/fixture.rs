@@ -5,13 +5,13 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
-use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkId};
-use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::storage::{
+use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, ChunkId};
+use vsrlog_format::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::storage::{
     DurableState, ReadCommand, ReadOutcome, StoredState, WriteCommand, WriteOperation,
 };
-use vsrlog_core::types::{Epoch, OpNumber, ReplicaId, Timestamp, View};
+use vsrlog_format::types::{Epoch, OpNumber, ReplicaId, Timestamp, View};
 use vsrlog_storage::memory_disk::MemoryDisk;
 use vsrlog_storage::{
     Block, Disk, EntryLocation, LogReader, LogWriter, ReplicaIdentity, Storage, StorageError,

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore};
-use vsrlog_core::history_store::{HistoryLimits, TieredStore};
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::{Epoch, ReplicaId};
+use vsrlog_checkpoint::checkpoint::{
+    Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore,
+};
+use vsrlog_checkpoint::history_store::{HistoryLimits, TieredStore};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::{Epoch, ReplicaId};
 use vsrlog_storage::format_history_file_name;
 use vsrlog_storage::memory_disk::MemoryDisk;
 use vsrlog_storage::{BLOCK_SIZE, ReplicaIdentity, Storage, StorageOptions};

@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use vsrlog_core::entry::{Entry, EntryRange};
-use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
-use vsrlog_core::types::{OpNumber, View};
+use vsrlog_format::entry::{Entry, EntryRange};
+use vsrlog_format::storage::{DurableState, WriteCommand, WriteOperation};
+use vsrlog_format::types::{OpNumber, View};
 use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk, WriteFault};
 use vsrlog_storage::{
     BLOCK_SIZE, Block, Disk, SUPERBLOCK_FILE_NAMES, Storage, StorageError, StorageOptions,

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{ChunkId, ChunkStore};
-use vsrlog_core::types::Checksum;
+use vsrlog_checkpoint::checkpoint::{ChunkId, ChunkStore};
+use vsrlog_format::types::Checksum;
 use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk};
 use vsrlog_storage::{
     Block, CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, Disk, LogIterator, SUPERBLOCK_FILE_NAMES,

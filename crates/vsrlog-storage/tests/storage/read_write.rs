@@ -2,9 +2,9 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use vsrlog_core::entry::{EntryRange, LogHead, MAX_PAYLOAD_SIZE};
-use vsrlog_core::storage::{DurableState, ReadCommand, ReadOutcome, WriteOperation};
-use vsrlog_core::types::OpNumber;
+use vsrlog_format::entry::{EntryRange, LogHead, MAX_PAYLOAD_SIZE};
+use vsrlog_format::storage::{DurableState, ReadCommand, ReadOutcome, WriteOperation};
+use vsrlog_format::types::OpNumber;
 use vsrlog_storage::{Storage, StorageError, StorageOptions};
 
 use crate::fixture::*;

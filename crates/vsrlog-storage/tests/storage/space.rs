@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use vsrlog_core::storage::{DiskState, DurableState, WriteCommand, WriteOperation};
-use vsrlog_core::types::{BootId, OpNumber, View};
+use vsrlog_format::storage::{DiskState, DurableState, WriteCommand, WriteOperation};
+use vsrlog_format::types::{BootId, OpNumber, View};
 use vsrlog_storage::StorageOptions;
 use vsrlog_storage::memory_disk::WriteFault;
 

@@ -1,7 +1,7 @@
 //! The last record in stamped space: with a sync marker, and with the trailer that release 0.2.0 wrote instead.
 
 use fastrand::Rng;
-use vsrlog_core::types::{Checksum, OpNumber};
+use vsrlog_format::types::{Checksum, OpNumber};
 use vsrlog_storage::memory_disk::{MemoryDisk, SECTOR_SIZE, WriteFault};
 use vsrlog_storage::{BLOCK_SIZE, Block, Disk, EntryLocation, LogIterator, StorageOptions};
 

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use vsrlog_core::storage::{ReadOutcome, WriteOperation};
-use vsrlog_core::types::{OpNumber, View};
+use vsrlog_format::storage::{ReadOutcome, WriteOperation};
+use vsrlog_format::types::{OpNumber, View};
 use vsrlog_storage::memory_disk::{MemoryDisk, WriteFault};
 use vsrlog_storage::{
     Block, Disk, LogIterator, SUPERBLOCK_FILE_NAMES, StorageError, StorageOptions,

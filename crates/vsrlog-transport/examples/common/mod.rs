@@ -8,8 +8,8 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use support::*;
-use vsrlog_core::message::{Message, TrafficClass};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::message::{Message, TrafficClass};
+use vsrlog_format::types::ReplicaId;
 use vsrlog_transport::{CongestionControl, ReplicaEvent};
 
 #[global_allocator]

@@ -11,7 +11,7 @@ use rcgen::{
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SubjectPublicKeyInfo,
 };
 use rustls::pki_types::{CertificateDer, UnixTime};
-use vsrlog_core::types::Checksum;
+use vsrlog_format::types::Checksum;
 
 use super::pem_file::WARNING_PERIOD;
 use super::validation::CredentialFiles;

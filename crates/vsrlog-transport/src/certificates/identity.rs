@@ -4,8 +4,8 @@ use std::fmt;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use rustls::pki_types::CertificateDer;
-use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::types::{ClientIdentity, ReplicaId};
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::{ClientIdentity, ReplicaId};
 
 const DOMAIN_SUFFIX: &str = ".vsrlog.internal";
 

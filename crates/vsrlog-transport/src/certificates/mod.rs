@@ -60,7 +60,7 @@ pub enum CertificateError {
     #[error(
         "{0} is not a valid identity: a name has 1 to 63 lowercase letters, digits and inner \
          hyphens, and a replica id is below {limit}",
-        limit = vsrlog_core::quorum::MAX_REPLICA_COUNT
+        limit = vsrlog_format::quorum::MAX_REPLICA_COUNT
     )]
     InvalidIdentity(Identity),
     #[error(

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fmt, vec};
 
-use vsrlog_core::message::{Message, Payload};
+use vsrlog_format::message::{Message, Payload};
 
 use crate::mailbox::{Command, Mailbox};
 

@@ -11,8 +11,8 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionError as QuicError, Dir, Side, StreamId, VarInt};
-use vsrlog_core::message::PROTOCOL_VERSIONS;
-use vsrlog_core::types::{ClusterId, Epoch};
+use vsrlog_format::message::PROTOCOL_VERSIONS;
+use vsrlog_format::types::{ClusterId, Epoch};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::error::ConnectionError;

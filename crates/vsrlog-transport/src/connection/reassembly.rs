@@ -11,7 +11,7 @@
 use std::time::{Duration, Instant};
 
 use quinn_proto::VarInt;
-use vsrlog_core::message::Header;
+use vsrlog_format::message::Header;
 
 use super::Context;
 use super::credit::Charge;

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use vsrlog_core::message::TrafficClass;
+use vsrlog_format::message::TrafficClass;
 
 use super::Connection;
 use crate::mailbox::SendGuard;

@@ -2,7 +2,7 @@
 
 use std::net::UdpSocket;
 
-use vsrlog_core::types::{ClusterId, ReplicaId};
+use vsrlog_format::types::{ClusterId, ReplicaId};
 use vsrlog_transport::*;
 
 use crate::support::*;

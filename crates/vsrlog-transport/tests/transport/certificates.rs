@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use tempfile::TempDir;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_transport::{CertificateAuthority, CertificateError, Credentials, Identity};
 
 /// Holds two authorities, `ca` and `other-ca`, and two certificates from `ca`, `a` and `b`.

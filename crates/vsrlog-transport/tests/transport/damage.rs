@@ -4,9 +4,9 @@ use std::net::UdpSocket;
 
 use quinn_proto::{Dir, Event};
 use quinn_udp::UdpSocketState;
-use vsrlog_core::entry::MAX_PAYLOAD_SIZE;
-use vsrlog_core::message::HEADER_SIZE;
-use vsrlog_core::types::{ClusterId, ReplicaId};
+use vsrlog_format::entry::MAX_PAYLOAD_SIZE;
+use vsrlog_format::message::HEADER_SIZE;
+use vsrlog_format::types::{ClusterId, ReplicaId};
 
 use crate::raw_client::*;
 use crate::support::*;

@@ -2,9 +2,9 @@
 
 use std::collections::HashSet;
 
-use vsrlog_core::entry::MAX_PAYLOAD_SIZE;
-use vsrlog_core::message::{Message, TrafficClass};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::entry::MAX_PAYLOAD_SIZE;
+use vsrlog_format::message::{Message, TrafficClass};
+use vsrlog_format::types::ReplicaId;
 use vsrlog_transport::{Identity, ReplicaEvent};
 
 use crate::support::*;

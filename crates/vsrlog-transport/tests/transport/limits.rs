@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use quinn_proto::{Dir, Side, StreamId};
-use vsrlog_core::message::{HEADER_SIZE, Message, Payload, StatusQuery, TrafficClass};
-use vsrlog_core::types::{ReplicaId, View};
+use vsrlog_format::message::{HEADER_SIZE, Message, Payload, StatusQuery, TrafficClass};
+use vsrlog_format::types::{ReplicaId, View};
 use vsrlog_transport::{ClientEvent, MessageBatch, ReplicaEvent};
 
 use crate::raw_client::*;

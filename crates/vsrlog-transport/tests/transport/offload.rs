@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use quinn_udp::{RecvMeta, UdpSocketState};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::types::ReplicaId;
 
 use crate::support::*;
 

@@ -3,8 +3,8 @@
 use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-use vsrlog_core::message::TrafficClass;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::message::TrafficClass;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_harness::emulator::BurstLoss;
 
 use crate::relay::{Conditions, Relay};

@@ -12,7 +12,7 @@ use quinn_proto::{
 use quinn_udp::{Transmit, UdpSocketState};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use vsrlog_core::message::PROTOCOL_VERSION;
+use vsrlog_format::message::PROTOCOL_VERSION;
 use vsrlog_transport::Identity;
 
 use crate::support::*;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use vsrlog_core::message::TrafficClass;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::message::TrafficClass;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_transport::{ClientEvent, CongestionControl, ConnectionError, ReplicaEvent};
 
 use crate::relay::{Conditions, Relay};

@@ -2,8 +2,8 @@
 
 use std::net::UdpSocket;
 
-use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_transport::{ClientEvent, ConnectionError};
 
 use crate::support::*;

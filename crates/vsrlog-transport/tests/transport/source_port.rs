@@ -2,8 +2,8 @@
 
 use std::net::{SocketAddr, UdpSocket};
 
-use vsrlog_core::message::TrafficClass;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::message::TrafficClass;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_transport::{ClientEvent, ReplicaEvent};
 
 use crate::support::*;

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
 use tokio::runtime::Runtime;
-use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
-use vsrlog_core::message::*;
-use vsrlog_core::types::{ClientAddress, ClusterId, OpNumber, ReplicaId, RequestNumber, View};
+use vsrlog_format::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use vsrlog_format::message::*;
+use vsrlog_format::types::{ClientAddress, ClusterId, OpNumber, ReplicaId, RequestNumber, View};
 use vsrlog_transport::*;
 use zerocopy::TryFromBytes;
 
@@ -267,7 +267,8 @@ pub(crate) fn create_request(number: u32, size: usize) -> Message {
 }
 
 pub(crate) fn create_response(number: u32, size: usize) -> Message {
-    let reply = vsrlog_core::message::ReadReply { read_id: number.into(), op: Default::default() };
+    let reply =
+        vsrlog_format::message::ReadReply { read_id: number.into(), op: Default::default() };
     create_message(number, Payload::ReadReply(reply, create_body(number, size)))
 }
 

@@ -4,7 +4,7 @@ use std::net::UdpSocket;
 use std::time::Duration;
 
 use quinn_proto::{ConnectionError, Event};
-use vsrlog_core::message::{PROTOCOL_VERSION, PROTOCOL_VERSIONS};
+use vsrlog_format::message::{PROTOCOL_VERSION, PROTOCOL_VERSIONS};
 
 use crate::raw_client::{CLIENT_ROUTE, RawClient};
 use crate::support::*;

@@ -8,11 +8,11 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkId};
-use vsrlog_core::entry::LogHead;
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::storage::StoredReplyMark;
-use vsrlog_core::types::{Checksum, ClusterId, OpNumber};
+use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, ChunkId};
+use vsrlog_format::entry::LogHead;
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::storage::StoredReplyMark;
+use vsrlog_format::types::{Checksum, ClusterId, OpNumber};
 
 use super::contents::ChunkGenerations;
 use super::executables::Executables;

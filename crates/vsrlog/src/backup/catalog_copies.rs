@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use object_store::UpdateVersion;
-use vsrlog_core::checkpoint::ChunkId;
+use vsrlog_checkpoint::checkpoint::ChunkId;
 
 use super::BackupError;
 use super::catalog::{Catalog, DecodeError};
@@ -146,9 +146,10 @@ fn create_error(storage: &ObjectStorage, name: &str, error: DecodeError) -> Back
 
 #[cfg(test)]
 mod tests {
+    use vsrlog_format::types::Checksum;
+
     use super::*;
     use crate::objects::Location;
-    use vsrlog_core::types::Checksum;
 
     /// Returns what a writer holds that is about to add `checkpoint_count` checkpoints.
     fn prepare_save(storage: &ObjectStorage, checkpoint_count: usize) -> (CatalogCopies, Catalog) {

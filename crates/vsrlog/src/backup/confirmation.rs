@@ -5,8 +5,8 @@
 
 use std::time::{Duration, Instant};
 
-use vsrlog_core::checkpoint::CheckpointDescriptor;
-use vsrlog_core::types::OpNumber;
+use vsrlog_checkpoint::checkpoint::CheckpointDescriptor;
+use vsrlog_format::types::OpNumber;
 use vsrlog_storage::DirectoryMetadata;
 
 use super::BackupError;

@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore};
-use vsrlog_core::history_store::SegmentId;
+use vsrlog_checkpoint::checkpoint::{CheckpointError, ChunkId, ChunkStore};
+use vsrlog_checkpoint::history_store::SegmentId;
 
 use super::sources::create_reader;
 use crate::objects::{ObjectError, ObjectStorage, SegmentObjects};

@@ -13,12 +13,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::{
+use vsrlog_checkpoint::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore,
 };
-use vsrlog_core::entry::{Entry, LogHead};
-use vsrlog_core::history_store::SegmentId;
-use vsrlog_core::types::{OpNumber, ReplicaId, StateMachineName, View};
+use vsrlog_checkpoint::history_store::SegmentId;
+use vsrlog_format::entry::{Entry, LogHead};
+use vsrlog_format::types::{OpNumber, ReplicaId, StateMachineName, View};
 use vsrlog_storage::{DirectoryMetadata, Disk, FileDisk, LogIterator, StorageError};
 use zerocopy::IntoBytes;
 

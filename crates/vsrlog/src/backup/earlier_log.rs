@@ -4,9 +4,9 @@
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use vsrlog_core::entry::{EntryRange, LogHead};
-use vsrlog_core::storage::{ReadCommand, ReadOutcome};
-use vsrlog_core::types::OpNumber;
+use vsrlog_format::entry::{EntryRange, LogHead};
+use vsrlog_format::storage::{ReadCommand, ReadOutcome};
+use vsrlog_format::types::OpNumber;
 use vsrlog_storage::{LogReader, StorageError};
 
 use super::copy::confirms_entry;

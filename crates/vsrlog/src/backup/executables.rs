@@ -4,9 +4,9 @@
 //! operator's consent. `journal/replay-check.md` has the alternatives.
 
 use serde::{Deserialize, Serialize};
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::storage::ExecutableRecord;
-use vsrlog_core::types::{OpNumber, StateMachineName};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::storage::ExecutableRecord;
+use vsrlog_format::types::{OpNumber, StateMachineName};
 use vsrlog_storage::DirectoryMetadata;
 
 use crate::{PlainLog, StateMachine};

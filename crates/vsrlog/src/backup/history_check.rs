@@ -3,9 +3,9 @@
 //! No entry is copied from such a source, so the hash chain does not compare the two. The source may be lagging, or
 //! all disks of its cluster may have been rolled back.
 
-use vsrlog_core::checkpoint::CheckpointError;
-use vsrlog_core::entry::LogHead;
-use vsrlog_core::types::{Checksum, OpNumber};
+use vsrlog_checkpoint::checkpoint::CheckpointError;
+use vsrlog_format::entry::LogHead;
+use vsrlog_format::types::{Checksum, OpNumber};
 use vsrlog_storage::LogIterator;
 
 use super::BackupError;

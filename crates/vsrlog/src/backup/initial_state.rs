@@ -3,11 +3,11 @@
 
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{
+use vsrlog_checkpoint::checkpoint::{
     CheckpointDescriptor, CheckpointError, ChunkStore, MemoryChunkStore,
 };
-use vsrlog_core::executor::Rebase;
-use vsrlog_core::types::{ClusterId, OpNumber};
+use vsrlog_executor::executor::Rebase;
+use vsrlog_format::types::{ClusterId, OpNumber};
 
 use super::sources::create_reader;
 

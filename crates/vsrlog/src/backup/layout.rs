@@ -1,8 +1,9 @@
 //! The locations and roles that a new cluster takes from the old one.
 
-use vsrlog_core::checkpoint::CheckpointError;
-use vsrlog_core::entry::Entry;
-use vsrlog_core::quorum::{MAX_VOTER_COUNT, Member, MemberRole, Membership};
+use vsrlog_checkpoint::checkpoint::CheckpointError;
+use vsrlog_executor::executor::load_membership;
+use vsrlog_format::entry::Entry;
+use vsrlog_format::quorum::{MAX_VOTER_COUNT, Member, MemberRole, Membership};
 
 use super::{BackupError, Repository};
 use crate::{Config, ReplicaConfig, ReplicaLocation};
@@ -61,7 +62,7 @@ impl Repository {
         let checkpoints = self.catalog.checkpoints.iter().rev();
         let from_checkpoints = checkpoints
             .filter(|checkpoint| checkpoint.head.epoch == epoch)
-            .map(|checkpoint| Ok(Membership::load_from(self.contents.to_reader(), checkpoint)?));
+            .map(|checkpoint| Ok(load_membership(self.contents.to_reader(), checkpoint)?));
         // The reconfiguration directly precedes the first entry of its epoch.
         let log_ranges = &self.catalog.log_ranges;
         let end_index = log_ranges.partition_point(|log_range| log_range.head.epoch < epoch) + 1;

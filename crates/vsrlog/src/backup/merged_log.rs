@@ -6,9 +6,9 @@
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use vsrlog_core::checkpoint::CheckpointDescriptor;
-use vsrlog_core::entry::{Entry, EntryHeader, EntryRange, LogHead};
-use vsrlog_core::types::OpNumber;
+use vsrlog_checkpoint::checkpoint::CheckpointDescriptor;
+use vsrlog_format::entry::{Entry, EntryHeader, EntryRange, LogHead};
+use vsrlog_format::types::OpNumber;
 use vsrlog_storage::{LogIterator, StorageError};
 
 use super::{BackupError, create_storage_error};

@@ -36,10 +36,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use vsrlog_core::checkpoint::CheckpointError;
-use vsrlog_core::history_store::SegmentId;
-use vsrlog_core::types::{ClusterId, OpNumber, ReplicaId};
-use vsrlog_core::verdict::Verdict;
+use vsrlog_checkpoint::checkpoint::CheckpointError;
+use vsrlog_checkpoint::history_store::SegmentId;
+use vsrlog_format::types::{ClusterId, OpNumber, ReplicaId};
+use vsrlog_format::verdict::Verdict;
 use vsrlog_storage::StorageError;
 
 pub use self::catalog::RestoreRange;

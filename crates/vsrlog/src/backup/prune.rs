@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, HashSet};
 use std::num::NonZeroUsize;
 use std::path::Path;
 
-use vsrlog_core::checkpoint::{CheckpointError, ChunkId};
-use vsrlog_core::state_machine::StateMachine;
+use vsrlog_checkpoint::checkpoint::{CheckpointError, ChunkId};
+use vsrlog_executor::state_machine::StateMachine;
 
 use super::catalog::LogRange;
 use super::contents::{CHUNK_PREFIX, parse_generation};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 
-use vsrlog_core::checkpoint::{CheckpointError, ChunkId};
+use vsrlog_checkpoint::checkpoint::{CheckpointError, ChunkId};
 
 use super::BackupError;
 use super::catalog::LogRange;

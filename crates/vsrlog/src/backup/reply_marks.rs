@@ -2,10 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use vsrlog_core::checkpoint::CheckpointDescriptor;
-use vsrlog_core::entry::EntryKind;
-use vsrlog_core::storage::StoredReplyMark;
-use vsrlog_core::types::{OpNumber, StateMachineName};
+use vsrlog_checkpoint::checkpoint::CheckpointDescriptor;
+use vsrlog_format::entry::EntryKind;
+use vsrlog_format::storage::StoredReplyMark;
+use vsrlog_format::types::{OpNumber, StateMachineName};
 
 use super::BackupError;
 use super::copy::Source;

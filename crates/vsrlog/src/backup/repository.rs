@@ -8,11 +8,12 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError};
-use vsrlog_core::entry::EntryRange;
-use vsrlog_core::history_store::SegmentId;
-use vsrlog_core::op_gaps::{OpGap, OpGaps};
-use vsrlog_core::types::{ClusterId, OpNumber, StateMachineName};
+use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError};
+use vsrlog_checkpoint::history_store::SegmentId;
+use vsrlog_executor::executor::load_op_gaps;
+use vsrlog_format::entry::EntryRange;
+use vsrlog_format::op_gaps::{OpGap, OpGaps};
+use vsrlog_format::types::{ClusterId, OpNumber, StateMachineName};
 
 use super::catalog::{Catalog, ClusterMetadata, LogRange, RestoreRange};
 use super::catalog_copies::{CATALOG_NAMES, CatalogCopies};
@@ -118,7 +119,7 @@ impl Repository {
     pub(super) fn load_op_gaps(&self) -> Result<OpGaps, BackupError> {
         let mut result = Ok(OpGaps::default());
         for checkpoint in self.catalog.checkpoints.iter().rev() {
-            result = OpGaps::load_from(self.contents.to_reader(), checkpoint);
+            result = load_op_gaps(self.contents.to_reader(), checkpoint);
             if !matches!(result, Err(CheckpointError::Unavailable(_))) {
                 break;
             }

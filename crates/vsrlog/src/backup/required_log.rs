@@ -3,10 +3,12 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError, ChunkStore};
-use vsrlog_core::op_gaps::OpGaps;
-use vsrlog_core::state_machine::StateMachine;
-use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_checkpoint::checkpoint::{
+    Checkpoint, CheckpointDescriptor, CheckpointError, ChunkStore,
+};
+use vsrlog_executor::executor::load_op_gaps;
+use vsrlog_executor::state_machine::StateMachine;
+use vsrlog_format::types::{OpNumber, ReplicaId};
 
 use super::sources::open_checkpoint;
 use super::{BackupError, BackupOptions, Repository};
@@ -149,7 +151,7 @@ pub(super) fn check_unconfirmed_ops(
             op => op?.min(checkpoint.head.op),
         };
     let Some(ops) = find_omitted_ops(required_op) else { return Ok(()) };
-    let gaps = OpGaps::load_from(chunks, checkpoint)?;
+    let gaps = load_op_gaps(chunks, checkpoint)?;
     let [first_op, last_op] = [ops.start(), ops.end()].map(|&op| gaps.to_original_op(op));
     Err(BackupError::UnconfirmedOpsOmitted { first_op, last_op })
 }
@@ -164,7 +166,7 @@ pub(super) fn to_stored_ranges(
     if ranges.is_empty() {
         return Ok(Vec::new());
     }
-    let gaps = OpGaps::load_from(chunks, checkpoint)?;
+    let gaps = load_op_gaps(chunks, checkpoint)?;
     Ok(ranges
         .iter()
         .map(|range| {
@@ -181,6 +183,6 @@ fn read_stored_required_op(
 ) -> Result<OpNumber, CheckpointError> {
     match read_required_op(&open_checkpoint(Arc::clone(&chunks), checkpoint)?)? {
         OpNumber(0) => Ok(OpNumber(0)),
-        op => Ok(OpGaps::load_from(chunks, checkpoint)?.to_stored_op(op)),
+        op => Ok(load_op_gaps(chunks, checkpoint)?.to_stored_op(op)),
     }
 }

@@ -1,7 +1,7 @@
 //! Creates a cluster whose replicas all start with the same checkpoint and committed log.
 //!
 //! Entries and chunks do not name their cluster, so they keep their times and original ops. New ops
-//! continue after a [gap](vsrlog_core::op_gaps). One call writes every data directory, because replicas
+//! continue after a [gap](vsrlog_format::op_gaps). One call writes every data directory, because replicas
 //! that were restored to different ops would each take their own log as committed.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -9,16 +9,16 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
+use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkStore};
+use vsrlog_checkpoint::history_store::{SegmentId, TieredStore};
 use vsrlog_client::plain_log::format::{Request, encode_message};
-use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkStore};
 use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
-use vsrlog_core::entry::{EntryKind, EntryRange, LogHead};
-use vsrlog_core::executor::Rebase;
-use vsrlog_core::history_store::{SegmentId, TieredStore};
-use vsrlog_core::op_gaps::{OpGap, OpGaps};
-use vsrlog_core::quorum::{MemberRole, Membership, MembershipRecord};
-use vsrlog_core::storage::{DurableState, StoredReplyMark, WriteCommand, WriteOperation};
-use vsrlog_core::types::{Epoch, OpNumber, ReplicaId, StateMachineName};
+use vsrlog_executor::executor::Rebase;
+use vsrlog_format::entry::{EntryKind, EntryRange, LogHead};
+use vsrlog_format::op_gaps::{OpGap, OpGaps};
+use vsrlog_format::quorum::{MemberRole, Membership, MembershipRecord};
+use vsrlog_format::storage::{DurableState, StoredReplyMark, WriteCommand, WriteOperation};
+use vsrlog_format::types::{Epoch, OpNumber, ReplicaId, StateMachineName};
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageError, format_directory};
 
 use super::executables::Executables;

@@ -10,7 +10,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Access, AtFlags, CWD, accessat};
-use vsrlog_core::types::ClusterId;
+use vsrlog_format::types::ClusterId;
 use vsrlog_storage::{RETIREMENT_DIRECTORY_NAME, StorageError};
 
 use super::BackupError;

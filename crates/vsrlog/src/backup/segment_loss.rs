@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 use std::sync::{Arc, Mutex};
 
-use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkStore};
+use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkStore};
 
 use super::BackupError;
 use super::parallel::run_in_parallel;

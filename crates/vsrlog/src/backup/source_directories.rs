@@ -12,13 +12,16 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError, ChunkStore};
-use vsrlog_core::entry::{Entry, LogHead};
-use vsrlog_core::op_gaps::OpGaps;
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::state_machine::StateMachine;
-use vsrlog_core::types::{Epoch, OpNumber, ReplicaId};
-use vsrlog_core::verdict::Verdict;
+use vsrlog_checkpoint::checkpoint::{
+    Checkpoint, CheckpointDescriptor, CheckpointError, ChunkStore,
+};
+use vsrlog_executor::executor::load_op_gaps;
+use vsrlog_executor::state_machine::StateMachine;
+use vsrlog_format::entry::{Entry, LogHead};
+use vsrlog_format::op_gaps::OpGaps;
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::{Epoch, OpNumber, ReplicaId};
+use vsrlog_format::verdict::Verdict;
 use vsrlog_storage::{DirectoryMetadata, StorageError};
 
 use super::confirmation::select_confirmed_checkpoints;
@@ -163,7 +166,7 @@ impl Survivors {
             MergedLog::find_latest(&mut sources, &checkpoints, initial_checkpoints, visit_entry)?;
         let log = log.ok_or(store_error.unwrap_or(BackupError::NoUsableSurvivor))?;
         let checkpoint = log.checkpoints.last().expect("a selected log has a checkpoint");
-        let gaps = OpGaps::load_from(chunks, checkpoint)?;
+        let gaps = load_op_gaps(chunks, checkpoint)?;
         // As in a view change, a log has every committed entry of a log with a lower viewstamp.
         for (source_directory, reader) in source_directories.iter_mut().zip(&readers) {
             source_directory.is_complete &=
@@ -556,8 +559,8 @@ fn list_sources<'a>(
 
 #[cfg(test)]
 mod tests {
-    use vsrlog_core::quorum::MemberRole::{self, Demoted, Standby, Voter};
-    use vsrlog_core::quorum::{Member, MembershipRecord};
+    use vsrlog_format::quorum::MemberRole::{self, Demoted, Standby, Voter};
+    use vsrlog_format::quorum::{Member, MembershipRecord};
 
     use super::*;
 

@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::block::{PAYLOAD_SIZE, decode_block};
-use vsrlog_core::checkpoint::{
+use vsrlog_checkpoint::checkpoint::block::{PAYLOAD_SIZE, decode_block};
+use vsrlog_checkpoint::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore,
 };
-use vsrlog_core::history_store::{History, SegmentId, TieredStore};
+use vsrlog_checkpoint::history_store::{History, SegmentId, TieredStore};
 use vsrlog_storage::DirectoryMetadata;
 
 use crate::objects::SegmentObjects;

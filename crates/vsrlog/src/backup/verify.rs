@@ -5,9 +5,9 @@ use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::Mutex;
 
-use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId};
-use vsrlog_core::history_store::SegmentId;
-use vsrlog_core::types::OpNumber;
+use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId};
+use vsrlog_checkpoint::history_store::SegmentId;
+use vsrlog_format::types::OpNumber;
 
 use super::parallel::run_in_parallel;
 use super::repository::{STATE_MACHINE_OBJECT_NAME, UPDATE_MARKER_NAME};

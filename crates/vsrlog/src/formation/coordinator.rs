@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use vsrlog_core::types::{ClusterId, ReplicaId};
+use vsrlog_format::types::{ClusterId, ReplicaId};
 use vsrlog_transport::Credentials;
 
 use super::messages::FormationState::{self, Formed, Prepared};

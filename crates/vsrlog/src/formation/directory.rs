@@ -7,7 +7,7 @@ use std::error::Error;
 use std::path::Path;
 use std::{fs, io};
 
-use vsrlog_core::types::{ClusterId, ReplicaId, StateMachineName};
+use vsrlog_format::types::{ClusterId, ReplicaId, StateMachineName};
 use vsrlog_storage::{FileDisk, StorageError};
 
 use super::{FormationError, FormationState};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
-use vsrlog_core::types::{ClusterId, ReplicaId};
+use vsrlog_format::types::{ClusterId, ReplicaId};
 use vsrlog_transport::{
     ConnectionError, Credentials, FormationEvent, FormationListener, FormationRequest,
     TransportError,

@@ -5,7 +5,7 @@ use std::fmt;
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use vsrlog_core::types::{ClusterId, ReplicaId};
+use vsrlog_format::types::{ClusterId, ReplicaId};
 use vsrlog_transport::{Credentials, FormationRequest, FormationResponse, send_formation_request};
 
 use super::FormationError;

@@ -17,7 +17,7 @@ mod upgrade;
 
 use std::path::PathBuf;
 
-use vsrlog_core::types::{ClusterId, ReplicaId};
+use vsrlog_format::types::{ClusterId, ReplicaId};
 use vsrlog_transport::{CertificateError, TransportError};
 
 pub use self::coordinator::{Formation, form_cluster, query_formation_states};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use vsrlog_core::types::{ClusterId, ReplicaId, StateMachineName};
+use vsrlog_format::types::{ClusterId, ReplicaId, StateMachineName};
 use vsrlog_transport::{ConnectionError, Identity};
 
 use super::directory::DataDirectory;

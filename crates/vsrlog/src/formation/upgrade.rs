@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_storage::{DirectoryMetadata, FileDisk};
 use vsrlog_transport::ConnectionError;
 

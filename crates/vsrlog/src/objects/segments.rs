@@ -9,8 +9,8 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::block::{BLOCK_SIZE, decode_block};
-use vsrlog_core::history_store::{Archive, ArchiveError, SegmentId};
+use vsrlog_checkpoint::checkpoint::block::{BLOCK_SIZE, decode_block};
+use vsrlog_checkpoint::history_store::{Archive, ArchiveError, SegmentId};
 
 use super::{Location, ObjectError, ObjectStorage};
 use crate::{Config, ConfigError};

@@ -1,7 +1,7 @@
 //! The contract of [`ObjectStorage`] on a directory. The tests of `vsrlog-cli` cover S3.
 
-use vsrlog_core::checkpoint::block::BLOCK_SIZE;
-use vsrlog_core::history_store::{Archive, SegmentId};
+use vsrlog_checkpoint::checkpoint::block::BLOCK_SIZE;
+use vsrlog_checkpoint::history_store::{Archive, SegmentId};
 
 use super::*;
 
@@ -50,7 +50,8 @@ fn other_users_cannot_enter_an_archive_that_has_no_marker_yet() {
     let directory = tempfile::tempdir().unwrap();
     let archive = SegmentObjects::new(&Arc::new(open_directory(directory.path())), "cluster");
     let (content, mut id) = (b"records", SegmentId { size: 7, ..SegmentId::default() });
-    id.hash[..8].copy_from_slice(&vsrlog_core::checkpoint::ChunkId::compute(content).hash[..8]);
+    id.hash[..8]
+        .copy_from_slice(&vsrlog_checkpoint::checkpoint::ChunkId::compute(content).hash[..8]);
     archive.write_verified(id, content).unwrap();
     let mode = directory.path().join("cluster").metadata().unwrap().permissions().mode();
     assert_eq!(mode & 0o007, 0);

@@ -9,9 +9,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
-use vsrlog_core::format::FIRST_FORMAT;
-use vsrlog_core::types::OpNumber;
+use vsrlog_checkpoint::checkpoint::{
+    Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE,
+};
+use vsrlog_format::format::FIRST_FORMAT;
+use vsrlog_format::types::OpNumber;
 
 use super::format::Frame;
 use super::migration::{read_queued_block, shorten_queue};

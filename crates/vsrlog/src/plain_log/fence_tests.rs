@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use vsrlog_core::client::{CallError, Reply};
-use vsrlog_core::types::OpNumber;
+use vsrlog_client_core::{CallError, Reply};
+use vsrlog_format::types::OpNumber;
 
 use super::PlainLog;
 use super::format::{

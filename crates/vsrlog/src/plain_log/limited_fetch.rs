@@ -58,7 +58,7 @@ fn take_prefix(items: &[u8], max_bytes: usize, skip_item: fn(&mut &[u8]) -> bool
 
 #[cfg(test)]
 mod tests {
-    use vsrlog_core::types::{OpNumber, Timestamp};
+    use vsrlog_format::types::{OpNumber, Timestamp};
 
     use super::super::format::{decode_message, encode_size};
     use super::*;

@@ -5,9 +5,11 @@
 
 use std::ops::RangeInclusive;
 
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
-use vsrlog_core::format::FIRST_FORMAT;
-use vsrlog_core::types::OpNumber;
+use vsrlog_checkpoint::checkpoint::{
+    Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE,
+};
+use vsrlog_format::format::FIRST_FORMAT;
+use vsrlog_format::types::OpNumber;
 
 use super::blocks::{assemble_block, compose_key, get_last_op, is_first_chunk};
 use super::spans::Span;

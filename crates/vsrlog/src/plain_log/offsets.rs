@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use vsrlog_core::state_machine::ApplyContext;
+use vsrlog_executor::state_machine::ApplyContext;
 
 use super::OffsetError;
 use super::format::{MAX_CONSUMER_COUNT, MAX_CONSUMER_NAME_BYTES, Response};

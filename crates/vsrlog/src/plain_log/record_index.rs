@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointError};
-use vsrlog_core::entry::MAX_PAYLOAD_SIZE;
-use vsrlog_core::history_store::HistoryChunk;
-use vsrlog_core::types::{OpNumber, Timestamp};
+use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointError};
+use vsrlog_checkpoint::history_store::HistoryChunk;
+use vsrlog_format::entry::MAX_PAYLOAD_SIZE;
+use vsrlog_format::types::{OpNumber, Timestamp};
 
 use super::blocks::{NANOSECONDS_PER_MS, compose_key, read_block};
 use super::format::{

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use vsrlog_core::types::OpNumber;
+use vsrlog_format::types::OpNumber;
 
 /// A span has at most this fraction of the size of the newer frames, and of its own age, or was never merged.
 pub(super) const PRECISION_DIVISOR: u64 = 50;

@@ -10,10 +10,10 @@ use std::fmt;
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
-use vsrlog_core::format::{FIRST_FORMAT, FOURTH_FORMAT, SIXTH_FORMAT};
-use vsrlog_core::state_machine::{ApplyContext, ReadJob, StateMachine, StoredData};
-use vsrlog_core::types::{OpNumber, Timestamp};
+use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
+use vsrlog_executor::state_machine::{ApplyContext, ReadJob, StateMachine, StoredData};
+use vsrlog_format::format::{FIRST_FORMAT, FOURTH_FORMAT, SIXTH_FORMAT};
+use vsrlog_format::types::{OpNumber, Timestamp};
 
 use super::blocks::{Block, NANOSECONDS_PER_MS, compose_key, read_block, write_blocks};
 use super::fence::{Fence, admit_batches};

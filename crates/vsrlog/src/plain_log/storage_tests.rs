@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::{
+use vsrlog_checkpoint::checkpoint::{
     Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore, MemoryChunkStore,
 };
-use vsrlog_core::format::{CURRENT_FORMAT, FIRST_FORMAT};
-use vsrlog_core::state_machine::{ApplyContext, StateMachine};
-use vsrlog_core::types::{OpNumber, Timestamp};
+use vsrlog_executor::state_machine::{ApplyContext, StateMachine};
+use vsrlog_format::format::{CURRENT_FORMAT, FIRST_FORMAT};
+use vsrlog_format::types::{OpNumber, Timestamp};
 
 use super::blocks::compose_key;
 use super::format::{Frame, Query, Request, Response, decode_message, encode_message, encode_size};

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use vsrlog_core::client::{CallError, Reply};
-use vsrlog_core::format::{CURRENT_FORMAT, FIRST_FORMAT};
-use vsrlog_core::state_machine::{ApplyContext, StateMachine};
-use vsrlog_core::types::{ClientIdentity, OpNumber, Timestamp};
+use vsrlog_client_core::{CallError, Reply};
+use vsrlog_executor::state_machine::{ApplyContext, StateMachine};
+use vsrlog_format::format::{CURRENT_FORMAT, FIRST_FORMAT};
+use vsrlog_format::types::{ClientIdentity, OpNumber, Timestamp};
 
 use super::format::{Frame, Query, Request, Response, decode_message, encode_message, encode_size};
 use super::{PlainLog, Retention};

@@ -4,10 +4,10 @@
 
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointError};
-use vsrlog_core::entry::EntryKind;
-use vsrlog_core::state_machine::{StateMachine, StoredData};
-use vsrlog_core::types::StateMachineName;
+use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointError};
+use vsrlog_executor::state_machine::{StateMachine, StoredData};
+use vsrlog_format::entry::EntryKind;
+use vsrlog_format::types::StateMachineName;
 use vsrlog_storage::{DirectoryMetadata, Disk, LogIterator, StorageError};
 
 use crate::plain_log::{PlainLog, compute_migration_space};

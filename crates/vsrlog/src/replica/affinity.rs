@@ -1,7 +1,7 @@
 //! Gives the event loop a processor of its own (`network.pins_event_loop`).
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::types::ReplicaId;
 
 use crate::config::ConfigError;
 

@@ -7,9 +7,13 @@ use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use vsrlog_core::checkpoint::{CheckpointJob, Checkpointer, ChunkCommand, ChunkStore, ChunkWorker};
-use vsrlog_core::history_store::{HistoryCommand, HistoryWorker, HistoryWorkerId, TieredStore};
-use vsrlog_core::types::OpNumber;
+use vsrlog_checkpoint::checkpoint::{
+    CheckpointJob, Checkpointer, ChunkCommand, ChunkStore, ChunkWorker,
+};
+use vsrlog_checkpoint::history_store::{
+    ChunkIdExt, HistoryCommand, HistoryWorker, HistoryWorkerId, TieredStore,
+};
+use vsrlog_format::types::OpNumber;
 use vsrlog_transport::{PoolOptions, ThreadClass};
 
 use super::ReplicaError;

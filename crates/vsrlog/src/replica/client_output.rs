@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use vsrlog_core::message::{Message, Payload, Rejection, RejectionReason};
-use vsrlog_core::types::{ConnectionId, SessionId};
+use vsrlog_format::message::{Message, Payload, Rejection, RejectionReason};
+use vsrlog_format::types::{ConnectionId, SessionId};
 use vsrlog_transport::{PendingSends, ReplicaTransport};
 
 use super::local_clients::LocalClients;

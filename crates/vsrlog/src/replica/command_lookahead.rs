@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::sync::mpsc::Receiver;
 
-use vsrlog_core::ExecutorCommand;
-use vsrlog_core::entry::{Entry, EntryKind};
+use vsrlog_executor::ExecutorCommand;
+use vsrlog_format::entry::{Entry, EntryKind};
 
 /// A smaller request is applied in less time than another thread needs to take it over.
 const MIN_REQUEST_BYTES: usize = 1 << 10;

@@ -7,9 +7,9 @@
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use vsrlog_core::ExecutorCommand;
-use vsrlog_core::entry::Entry;
-use vsrlog_core::types::ConnectionId;
+use vsrlog_executor::ExecutorCommand;
+use vsrlog_format::entry::Entry;
+use vsrlog_format::types::ConnectionId;
 use vsrlog_transport::PollingWindow;
 
 use super::command_lookahead::CommandLookahead;
@@ -153,7 +153,7 @@ impl<'a> CommandQueue<'a> {
 mod tests {
     use std::sync::mpsc::channel;
 
-    use vsrlog_core::checkpoint::CheckpointDescriptor;
+    use vsrlog_checkpoint::checkpoint::CheckpointDescriptor;
 
     use super::*;
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use vsrlog_core::FatalError;
-use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_format::types::{OpNumber, ReplicaId};
 use vsrlog_storage::StorageError;
 use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 

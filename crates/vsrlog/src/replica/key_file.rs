@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use vsrlog_core::types::{Checksum, ClusterId, ReplicaId};
+use vsrlog_format::types::{Checksum, ClusterId, ReplicaId};
 use vsrlog_storage::{DirectoryMetadata, FileDisk};
 use vsrlog_transport::ReplicaKeys;
 

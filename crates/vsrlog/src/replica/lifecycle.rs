@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use tokio::sync::SetOnce;
-use vsrlog_core::DiskEvidence;
-pub(crate) use vsrlog_core::state_machine::describe_panic;
-use vsrlog_core::types::ReplicaId;
+pub(crate) use vsrlog_executor::state_machine::describe_panic;
+use vsrlog_format::restart_record::DiskEvidence;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_storage::StorageError;
 use vsrlog_transport::{ConnectionError, PoolOptions, ReplicaEvent, ThreadClass, ThreadPool};
 
@@ -265,7 +265,7 @@ impl ThreadGroup {
         let mut builder = thread::Builder::new().name(name.clone());
         // These threads recurse once for each level of the state's nesting.
         if matches!(role, "apply" | "checkpoint") {
-            builder = builder.stack_size(vsrlog_core::value::STATE_STACK_BYTES);
+            builder = builder.stack_size(vsrlog_value::STATE_STACK_BYTES);
         }
         let handle = builder.spawn(run_guarded);
         let to_error = |cause| ReplicaError::ThreadSpawn { thread: name, cause: Arc::new(cause) };

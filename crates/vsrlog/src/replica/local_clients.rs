@@ -9,8 +9,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use vsrlog_client::client::LocalLink;
-use vsrlog_core::message::Message;
-use vsrlog_core::types::{ClientAddress, ClientIdentity, ConnectionId, ReplicaId};
+use vsrlog_format::message::Message;
+use vsrlog_format::types::{ClientAddress, ClientIdentity, ConnectionId, ReplicaId};
 
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;

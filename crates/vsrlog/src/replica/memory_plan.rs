@@ -4,10 +4,10 @@
 use std::sync::OnceLock;
 
 use vsrlog_core::ProtocolConfig;
-use vsrlog_core::entry::MAX_PAYLOAD_SIZE;
-use vsrlog_core::memory::MemoryBudget;
-use vsrlog_core::state_machine::StateMachine;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_executor::state_machine::StateMachine;
+use vsrlog_format::entry::MAX_PAYLOAD_SIZE;
+use vsrlog_format::memory::MemoryBudget;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_transport::{NetworkOptions, read_memory_limit, read_resident_bytes};
 
 /// The program, stacks, queues, connections and the segments that a checkpoint is writing.

@@ -6,10 +6,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
-use vsrlog_core::storage::StoredState;
-use vsrlog_core::types::ReplicaId;
-use vsrlog_core::verdict::Divergence;
 use vsrlog_core::{ReplicaStatus, TraceEvent, TransferProgress, ViewChangeReport};
+use vsrlog_format::storage::StoredState;
+use vsrlog_format::types::ReplicaId;
+use vsrlog_format::verdict::Divergence;
 use vsrlog_transport::ReplicaEvent;
 
 use super::clock_log::ClockLog;

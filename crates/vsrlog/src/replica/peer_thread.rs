@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use vsrlog_core::ReplicaStatus;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::types::ReplicaId;
 use vsrlog_transport::ReplicaTransport;
 
 use super::lifecycle::Lifecycle;

@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use vsrlog_core::LogProgress;
-use vsrlog_core::types::OpNumber;
+use vsrlog_format::types::OpNumber;
 
 /// About four threads poll, and they should take at most half of the cores.
 const MIN_CORE_COUNT: usize = 8;
@@ -81,7 +81,7 @@ impl PollingPolicy {
 
 #[cfg(test)]
 mod tests {
-    use vsrlog_core::types::View;
+    use vsrlog_format::types::View;
 
     use super::*;
 

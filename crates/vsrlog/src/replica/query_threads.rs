@@ -12,7 +12,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender, at, bounded, select};
-use vsrlog_core::{DeferredPrefetch, DeferredRead, ExecutorOutput, FatalError};
+use vsrlog_core::FatalError;
+use vsrlog_executor::{DeferredPrefetch, DeferredRead, ExecutorOutput};
 use vsrlog_transport::{PoolOptions, ThreadClass, read_thread_limit};
 
 use super::ReplicaError;

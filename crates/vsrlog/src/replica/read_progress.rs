@@ -8,8 +8,8 @@ use std::collections::btree_map::Entry;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use vsrlog_core::message::{Rejection, RejectionReason};
-use vsrlog_core::types::{ConnectionId, SessionId};
+use vsrlog_format::message::{Rejection, RejectionReason};
+use vsrlog_format::types::{ConnectionId, SessionId};
 
 /// Together with [`MIN_REPORTED_AGE`], it is below a client's default retry timeout.
 pub(super) const REPORT_INTERVAL: Duration = Duration::from_millis(100);

@@ -9,7 +9,7 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use vsrlog_core::types::ConnectionId;
+use vsrlog_format::types::ConnectionId;
 
 /// Below a client's default retry timeout.
 const READ_TIMEOUT: Duration = Duration::from_millis(200);

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::ReplicaId;
 
 use crate::config::Config;
 use crate::peer_addresses::Resolver;
@@ -58,8 +58,8 @@ impl RemovalNotifications {
 
 #[cfg(test)]
 mod tests {
-    use vsrlog_core::quorum::{Member, MemberRole};
-    use vsrlog_core::types::Epoch;
+    use vsrlog_format::quorum::{Member, MemberRole};
+    use vsrlog_format::types::Epoch;
 
     use super::*;
     use crate::ReplicaConfig;

@@ -4,9 +4,9 @@
 
 use std::cell::{Cell, RefCell};
 
-use vsrlog_core::ExecutorCommand;
-use vsrlog_core::message::Message;
-use vsrlog_core::types::ConnectionId;
+use vsrlog_executor::ExecutorCommand;
+use vsrlog_format::message::Message;
+use vsrlog_format::types::ConnectionId;
 use vsrlog_transport::PendingSends;
 
 use super::client_output::ClientOutput;

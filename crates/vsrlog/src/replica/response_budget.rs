@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use vsrlog_core::types::ConnectionId;
+use vsrlog_format::types::ConnectionId;
 
 /// The answers of a connection from which on its reads wait.
 const MAX_CONNECTION_BYTES: usize = 4 << 20;

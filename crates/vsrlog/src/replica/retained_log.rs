@@ -7,8 +7,8 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use vsrlog_core::storage::ReadCommand;
-use vsrlog_core::types::OpNumber;
+use vsrlog_format::storage::ReadCommand;
+use vsrlog_format::types::OpNumber;
 use vsrlog_storage::{LogReader, StorageError};
 use vsrlog_transport::{PoolOptions, ThreadClass};
 

@@ -3,7 +3,7 @@
 use tokio::sync::watch;
 use vsrlog_client::{Role, Standing};
 use vsrlog_core::ReplicaStatus;
-use vsrlog_core::types::{ReplicaId, View};
+use vsrlog_format::types::{ReplicaId, View};
 
 /// What a replica believes about its part in the cluster.
 ///

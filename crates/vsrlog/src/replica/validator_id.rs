@@ -5,8 +5,8 @@ use std::io::{self, Read};
 use std::num::NonZeroU64;
 use std::sync::LazyLock;
 
-use vsrlog_core::state_machine::{IdentifiedValidator, RequestValidator};
-use vsrlog_core::types::Checksum;
+use vsrlog_executor::state_machine::{IdentifiedValidator, RequestValidator};
+use vsrlog_format::types::Checksum;
 
 /// The running file, even after an upgrade has replaced the one at its path.
 const EXECUTABLE_PATH: &str = "/proc/self/exe";

@@ -14,8 +14,8 @@ use std::io;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use vsrlog_core::checkpoint::{ChunkStore, ExternalChunkStore};
-pub use vsrlog_core::store::{
+use vsrlog_checkpoint::checkpoint::{ChunkStore, ExternalChunkStore};
+pub use vsrlog_store::{
     Entries, Key, KeyValueStore, MemoryStore, StoreSnapshot, Stored, StoredStateMachine, Table,
     Transaction,
 };

@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore};
+use vsrlog_checkpoint::checkpoint::{CheckpointError, ChunkId, ChunkStore};
 
 /// Converts a panic of `action` to an error, because redb panics on some damaged pages.
 pub(crate) fn catch_store_panic<T>(

@@ -19,7 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
-use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkSources};
+use vsrlog_checkpoint::checkpoint::{CheckpointError, ChunkId, ChunkSources};
 use zerocopy::IntoBytes;
 
 /// The store cannot reuse the space of a checkpoint that a connection keeps, so an idle one is closed.

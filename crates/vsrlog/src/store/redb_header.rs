@@ -13,7 +13,7 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use redb::backends::FileBackend;
 use redb::{BackendError, StorageBackend};
-use vsrlog_core::checkpoint::ChunkId;
+use vsrlog_checkpoint::checkpoint::ChunkId;
 use zerocopy::IntoBytes;
 
 use crate::permissions::PRIVATE_FILE_MODE;

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use vsrlog_core::store::SpillFile;
+use vsrlog_store::SpillFile;
 
 /// The pages of old checkpoints leave this fraction of the file system free, up to [`MAX_FREE_BYTES`].
 const FREE_SPACE_DIVISOR: u64 = 10;

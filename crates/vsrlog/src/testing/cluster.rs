@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use std::{fmt, fs, io};
 
 use tempfile::TempDir;
-use vsrlog_core::message::Role;
-use vsrlog_core::state_machine::StateMachine;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_executor::state_machine::StateMachine;
+use vsrlog_format::message::Role;
+use vsrlog_format::types::ReplicaId;
 
 use super::find_free_address;
 use crate::{

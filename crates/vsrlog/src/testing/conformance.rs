@@ -13,17 +13,17 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::{
+use vsrlog_checkpoint::checkpoint::{
     Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore, MemoryChunkStore, Snapshot,
 };
-use vsrlog_core::client::Reply;
-use vsrlog_core::state_machine::{
+use vsrlog_client_core::Reply;
+use vsrlog_client_core::workload::{Rng, Workload};
+use vsrlog_executor::state_machine::{
     ApplyContext, Prepared, StateMachine, answer_query, apply_request,
 };
-use vsrlog_core::timer::Deadline;
-use vsrlog_core::typed::find_output_error;
-use vsrlog_core::types::{OpNumber, Timestamp};
-use vsrlog_core::workload::{Rng, Workload};
+use vsrlog_executor::timer::Deadline;
+use vsrlog_executor::typed::find_output_error;
+use vsrlog_format::types::{OpNumber, Timestamp};
 
 use crate::replica::describe_panic;
 

@@ -10,11 +10,11 @@ mod address;
 mod cluster;
 mod conformance;
 
-pub use vsrlog_core::state_machine::{answer_query, apply_request};
+pub use vsrlog_executor::state_machine::{answer_query, apply_request};
 
 pub use address::find_free_address;
 pub use cluster::{TEST_TIMEOUT, TestCluster, TestClusterError};
 pub use conformance::{ConformanceError, Rule, check_conformance};
-pub use vsrlog_core::workload::{Rng, Workload};
+pub use vsrlog_client_core::workload::{Rng, Workload};
 #[cfg(feature = "simulator")]
 pub use vsrlog_sim::{SimulationError, simulate_application};

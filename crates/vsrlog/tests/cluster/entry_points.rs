@@ -10,9 +10,9 @@ use vsrlog::{
     ApplyContext, Config, Execution, ReplicaId, ReplicaOptions, TypedStateMachine, decode_output,
     encode_input,
 };
-use vsrlog_core::entry::Body;
-use vsrlog_core::message::{CLIENT, Message, Payload, Register, Request};
-use vsrlog_core::types::RequestNumber;
+use vsrlog_format::entry::Body;
+use vsrlog_format::message::{CLIENT, Message, Payload, Register, Request};
+use vsrlog_format::types::RequestNumber;
 use vsrlog_transport::{
     ClientEvent, ClientSocketPool, ClientTransport, ClientTransportConfig, Credentials,
 };

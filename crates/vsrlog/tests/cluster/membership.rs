@@ -10,7 +10,7 @@ use vsrlog::{
     ApplyContext, ChangeRefusal, Checkpoint, CheckpointError, Client, ClientError, Epoch,
     FatalError, ReplicaError, ReplicaId, ReplicaOptions, Snapshot, StateMachine,
 };
-use vsrlog_core::quorum::{MemberRole, MembershipRecord};
+use vsrlog_format::quorum::{MemberRole, MembershipRecord};
 use vsrlog_storage::{FileDisk, format_directory};
 
 use crate::fatal_errors::{Fault, FaultSwitch, create_faulty_options};
@@ -333,7 +333,7 @@ async fn start_and_stop_two(voter_count: u8) -> (TestCluster<RequestCounter>, [R
 async fn assert_heads_in_epoch(
     cluster: &TestCluster<RequestCounter>,
     client: &vsrlog::Client,
-    epoch: vsrlog_core::types::Epoch,
+    epoch: vsrlog_format::types::Epoch,
 ) {
     for (id, _) in cluster.iter_replicas() {
         assert!(client.get_status(id).await.unwrap().head.epoch >= epoch, "replica {id}");

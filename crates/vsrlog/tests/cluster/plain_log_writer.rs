@@ -193,7 +193,7 @@ async fn call_after_the_first_conditional_append_has_its_own_timeout() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn read_returns_a_batch_whose_reply_exceeds_the_size_limit() {
     let mut cluster = vsrlog::testing::TestCluster::create(1, vsrlog::PlainLog::default).unwrap();
-    cluster.get_config_mut().protocol.max_request_bytes = vsrlog_core::entry::MAX_PAYLOAD_SIZE;
+    cluster.get_config_mut().protocol.max_request_bytes = vsrlog_format::entry::MAX_PAYLOAD_SIZE;
     cluster.start_stopped_replicas().unwrap();
     let log = LogClient::new(cluster.connect_client().await.unwrap());
     // A reply adds 16 bytes to each record, and the largest request may have none to spare.

@@ -11,11 +11,11 @@ use vsrlog::{
     CallError, Client, ClientError, Config, Connector, LogClient, OpNumber, PlainLog, Position,
     Replica, ReplicaId, ReplicaLocation,
 };
-use vsrlog_core::checkpoint::{ChunkStore, Manifest};
-use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange};
-use vsrlog_core::session::Registration;
-use vsrlog_core::storage::{WriteCommand, WriteOperation};
-use vsrlog_core::types::{RequestNumber, SessionId};
+use vsrlog_checkpoint::checkpoint::{ChunkStore, Manifest};
+use vsrlog_format::entry::{Body, Entry, EntryContent, EntryKind, EntryRange};
+use vsrlog_format::session::Registration;
+use vsrlog_format::storage::{WriteCommand, WriteOperation};
+use vsrlog_format::types::{RequestNumber, SessionId};
 use vsrlog_storage::{DirectoryMetadata, FileDisk, Storage};
 
 use crate::data_directories::copy_directory;

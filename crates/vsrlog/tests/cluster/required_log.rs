@@ -12,8 +12,8 @@ use vsrlog::{
     ApplyContext, CallError, Checkpoint, CheckpointError, Client, ClientError, Config, OpNumber,
     Replica, ReplicaId, Snapshot, StateMachine,
 };
-use vsrlog_core::entry::{Entry, EntryRange};
-use vsrlog_core::storage::{WriteCommand, WriteOperation};
+use vsrlog_format::entry::{Entry, EntryRange};
+use vsrlog_format::storage::{WriteCommand, WriteOperation};
 use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, Storage};
 
 use crate::fixture::{

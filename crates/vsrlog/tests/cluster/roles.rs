@@ -9,7 +9,7 @@ use vsrlog::{
     LogClient, OpNumber, PlainLog, RejectionReason, Retention, TypedStateMachine, decode_output,
     encode_input,
 };
-use vsrlog_core::message::{Payload, Register};
+use vsrlog_format::message::{Payload, Register};
 
 use crate::entry_points::PinnedClient;
 

@@ -14,9 +14,9 @@ use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, Client, OpNumber, Replica, ReplicaId, Snapshot,
     StateMachine, read_log,
 };
-use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange};
-use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
-use vsrlog_core::types::View;
+use vsrlog_format::entry::{Body, Entry, EntryContent, EntryKind, EntryRange};
+use vsrlog_format::storage::{DurableState, WriteCommand, WriteOperation};
+use vsrlog_format::types::View;
 use vsrlog_storage::{CHUNK_FILE_NAME, FileDisk, LogIterator, Storage};
 
 use crate::fixture::{

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use vsrlog::backup::{Repository, create_backup, restore_backup};
 use vsrlog::testing::{TestCluster, find_free_address};
 use vsrlog::{Replica, ReplicaId, ReplicaLocation, read_log};
-use vsrlog_core::quorum::MembershipRecord;
-use vsrlog_core::storage::{WriteCommand, WriteOperation};
+use vsrlog_format::quorum::MembershipRecord;
+use vsrlog_format::storage::{WriteCommand, WriteOperation};
 use vsrlog_storage::{FileDisk, Storage, StorageOptions};
 
 use crate::fixture::*;

@@ -9,8 +9,8 @@ use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, OpNumber, StateMachine, Timestamp,
     encode_input,
 };
-use vsrlog_core::checkpoint::{ExternalChunkStore, MemoryChunkStore};
-use vsrlog_core::store::SpillFile;
+use vsrlog_checkpoint::checkpoint::{ExternalChunkStore, MemoryChunkStore};
+use vsrlog_store::SpillFile;
 
 use crate::map::{Change, Map};
 

@@ -6,7 +6,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use vsrlog_core::client::CallError;
+use vsrlog_client_core::CallError;
 
 use super::reads::{decode_last_position, read_records};
 use crate::client::{Client, ClientError, Position};

@@ -1,7 +1,7 @@
 //! Linearizable reads of records, which never wait for new ones.
 
-use vsrlog_core::client::CallError;
-use vsrlog_core::types::OpNumber;
+use vsrlog_client_core::CallError;
+use vsrlog_format::types::OpNumber;
 
 use super::{LogClient, convert_failure};
 use crate::client::{Client, ClientError, Position, Record};

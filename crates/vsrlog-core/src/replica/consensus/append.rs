@@ -1,12 +1,13 @@
 //! The primary assigns ops to what `ingress::admission` yields, appends the entries and sends them.
 
-use crate::entry::{ENTRY_HEADER_SIZE, Entry, EntryContent, EntryRange, LogHead};
-use crate::message::Payload;
+use vsrlog_format::entry::{ENTRY_HEADER_SIZE, Entry, EntryContent, EntryRange, LogHead};
+use vsrlog_format::message::Payload;
+use vsrlog_format::types::{ReplicaId, ReplicaSet, Timestamp};
+
 use crate::replica::Replica;
 use crate::replica::context::create_context;
 use crate::replica::ingress::admission::{Admission, AdmittedItem, compute_last_allowed_op};
 use crate::replica::time::log_time::NextTimestamp;
-use crate::types::{ReplicaId, ReplicaSet, Timestamp};
 
 /// The entries of the next `Prepare`.
 struct Batch {

@@ -9,14 +9,14 @@
 
 use std::collections::BTreeMap;
 
+use vsrlog_format::message::{BootRecord, Heartbeat, Message, Payload, RecoveryState, StartView};
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::{BootId, Checksum, ReplicaId, View};
 use zerocopy::IntoBytes;
 
-use crate::message::{BootRecord, Heartbeat, Message, Payload, RecoveryState, StartView};
-use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::Replica;
 use crate::replica::action::{Action, FatalError};
 use crate::replica::context::create_context;
-use crate::types::{BootId, Checksum, ReplicaId, View};
 
 /// The latest known admission of each replica.
 #[derive(Clone, Debug, Default)]
@@ -83,12 +83,6 @@ impl Boots {
         matches!(heartbeat.recovery_state, RecoveryState::Verified | RecoveryState::Empty)
             && latest > claimed
             && ![claimed.boot_id, heartbeat.boot_id].contains(&latest.boot_id)
-    }
-}
-
-impl BootRecord {
-    pub(super) fn admits_boot(self, boot_id: BootId, view: View) -> bool {
-        self.boot_id == boot_id && self.view == view
     }
 }
 

@@ -7,18 +7,19 @@
 
 use std::collections::BTreeMap;
 
-use crate::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
-use crate::format::{CURRENT_FORMAT, ViewParameters};
-use crate::history::ViewHistory;
-use crate::message::{DoViewChange, Payload, RecoveryState, StartView, VoteConfirmation};
-use crate::quorum::VoteSummary;
+use vsrlog_format::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use vsrlog_format::format::{CURRENT_FORMAT, ViewParameters};
+use vsrlog_format::history::ViewHistory;
+use vsrlog_format::message::{DoViewChange, Payload, RecoveryState, StartView, VoteConfirmation};
+use vsrlog_format::quorum::VoteSummary;
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
+
 use crate::replica::action::TraceEvent;
 use crate::replica::consensus::normal::Primary;
 use crate::replica::consensus::state::target::{TargetLog, check_selected_log};
 use crate::replica::context::create_context;
 use crate::replica::time::log_time::NextTimestamp;
 use crate::replica::{Replica, ResendTimer};
-use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Vote {

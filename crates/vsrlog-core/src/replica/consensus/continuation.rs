@@ -11,11 +11,12 @@
 
 use std::time::Duration;
 
-use crate::message::{EpochConfirmation, NoFields, Payload, RecoveryState};
+use vsrlog_format::message::{EpochConfirmation, NoFields, Payload, RecoveryState};
+use vsrlog_format::types::{Epoch, Instant, OpNumber, ReplicaId, ReplicaSet, View};
+
 use crate::replica::action::TraceEvent;
 use crate::replica::context::create_context;
 use crate::replica::{Replica, ResendTimer};
-use crate::types::{Epoch, Instant, OpNumber, ReplicaId, ReplicaSet, View};
 
 /// The primary offers to resign if its epoch is not confirmed within this many suspicion timeouts.
 /// Restarted voters cannot confirm it, but they can vote.

@@ -6,14 +6,15 @@
 //! The view change that follows needs the previous voters too (see [`Membership::count_votes`]), so to
 //! the old epoch it is a view change like any other, and the restart rules hold across the boundary.
 
-use crate::entry::Body;
-use crate::message::{CLIENT, Message, NoFields, Payload, ViewChangeReason};
-use crate::quorum::Membership;
+use vsrlog_executor::state_machine::UnsupportedVersion;
+use vsrlog_format::entry::Body;
+use vsrlog_format::message::{CLIENT, Message, NoFields, Payload, ViewChangeReason};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::storage::StoredState;
+use vsrlog_format::types::{ConnectionId, Epoch, Instant, ReplicaId, View};
+
 use crate::replica::action::{Action, FatalError, TraceEvent};
 use crate::replica::{Replica, ReplicaOptions};
-use crate::state_machine::UnsupportedVersion;
-use crate::storage::StoredState;
-use crate::types::{ConnectionId, Epoch, Instant, ReplicaId, View};
 
 /// A replica stops this many suspicion timeouts after it has learned of its removal. Its own log or a
 /// lagging peer may show the removal before any peer shows a later epoch that adds it again.

@@ -1,6 +1,7 @@
 //! The changes that a state transfer makes to the head and the commit number. `state::state_transfer` decides when.
 
-use crate::checkpoint::CheckpointDescriptor;
+use vsrlog_checkpoint::checkpoint::CheckpointDescriptor;
+
 use crate::replica::Replica;
 use crate::replica::action::TraceEvent;
 use crate::replica::consensus::state::target::check_selected_log;

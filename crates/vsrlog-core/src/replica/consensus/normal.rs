@@ -4,14 +4,15 @@
 //! retransmission: a backup that finds a gap fetches it (see `repair` and `flow_control`). Backups
 //! acknowledge cumulatively what they have synced.
 
-use crate::entry::{EntryRange, LogHead};
-use crate::message::{Fence, Prepare, StartView};
+use vsrlog_format::entry::{EntryRange, LogHead};
+use vsrlog_format::message::{Fence, Prepare, StartView};
+use vsrlog_format::types::{Instant, ReplicaId, ReplicaSet, View};
+
 use crate::replica::Replica;
 use crate::replica::consensus::state::target::TargetLog;
 use crate::replica::context::{create_context, create_log_context};
 use crate::replica::ingress::admission::Admission;
 use crate::replica::ingress::flow_control::FlowControl;
-use crate::types::{Instant, ReplicaId, ReplicaSet, View};
 
 #[derive(Clone, Debug)]
 pub(in crate::replica) struct Primary {

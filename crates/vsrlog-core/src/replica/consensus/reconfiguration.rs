@@ -6,21 +6,22 @@
 //! The primary also proposes changes by itself. It demotes voters that nobody hears, promotes them
 //! when they have synced the log again, and activates a state machine version that every replica
 //! supports. A demotion keeps R, so the voters that commit it can also confirm it and commit after it.
-//! It also keeps every quorum that could start a view before it (see [`crate::quorum`]).
+//! It also keeps every quorum that could start a view before it (see [`vsrlog_format::quorum`]).
 
 use std::time::Duration;
 
-use crate::message::{Heartbeat, RecoveryState};
-use crate::operator::OperatorResult;
-use crate::operator::{ChangeRefusal, MembershipChange, OperatorError, OperatorReply};
-use crate::quorum::{
+use vsrlog_format::message::{Heartbeat, RecoveryState};
+use vsrlog_format::operator::OperatorResult;
+use vsrlog_format::operator::{ChangeRefusal, MembershipChange, OperatorError, OperatorReply};
+use vsrlog_format::quorum::{
     FirstView, MAX_REPLICA_COUNT, Member, MemberRole, Membership, MembershipRecord,
     select_tie_breakers,
 };
+use vsrlog_format::types::{Epoch, Instant, ReplicaId, ReplicaSet};
+
 use crate::replica::action::TraceEvent;
 use crate::replica::context::create_context;
 use crate::replica::{Phase, Replica};
-use crate::types::{Epoch, Instant, ReplicaId, ReplicaSet};
 
 /// Automatic demotion leaves at least this many voters, which survive one more failure.
 const MIN_VOTERS_AFTER_DEMOTION: usize = 4;

@@ -10,10 +10,11 @@
 //! - *View change.* This boot is in the confirmed quorum of a view, or is its primary, and it syncs
 //!   the view's log up to `ViewStart`.
 
-use crate::message::{Payload, Recovery, RecoveryResponse, RecoveryState};
+use vsrlog_format::message::{Payload, Recovery, RecoveryResponse, RecoveryState};
+use vsrlog_format::types::{OpNumber, ReplicaId, ReplicaSet, View};
+
 use crate::replica::action::TraceEvent;
 use crate::replica::{Replica, ResendTimer};
-use crate::types::{OpNumber, ReplicaId, ReplicaSet, View};
 
 /// The answers of the current view. Answers from lower views do not count, and one from a higher
 /// view moves this replica into that view.

@@ -8,7 +8,7 @@
 //! - Two boots from copies of one shutdown marker may each be admitted by only V - 1 peers. Those intersect if the
 //!   total weight is even. With an odd one, the marker names a peer that both quorums must contain.
 //! - These are quorums of the evidence's epoch. In the next epoch the voters must contain one too, and in later
-//!   epochs the evidence is void. [`Membership::are_conditions_met`](crate::quorum::Membership) has the rule.
+//!   epochs the evidence is void. [`Membership::are_conditions_met`](vsrlog_format::quorum::Membership) has the rule.
 //!
 //! `--trust-disk` replaces the evidence, but not the conditions of a marker that no verified boot has followed:
 //! without them, a copy of that marker could later resume beside peers that never learned of the trusted boot.
@@ -17,15 +17,16 @@
 
 use std::time::Duration;
 
-use crate::message::{Heartbeat, RecoveryState};
-use crate::quorum::{VoteConditions, VoteSummary};
+use vsrlog_format::message::{Heartbeat, RecoveryState};
+use vsrlog_format::quorum::{VoteConditions, VoteSummary};
+use vsrlog_format::restart_record::{DiskEvidence, RestartRecord, get_admission_rank};
+use vsrlog_format::storage::StoredState;
+use vsrlog_format::types::{BootId, ReplicaId, ReplicaSet};
+
 use crate::replica::action::Action;
 use crate::replica::consensus::boots::Boots;
 use crate::replica::consensus::state::log::Log;
 use crate::replica::{Replica, ReplicaOptions, WaitReason};
-use crate::restart_record::{DiskEvidence, RestartRecord, get_admission_rank};
-use crate::storage::StoredState;
-use crate::types::{BootId, ReplicaId, ReplicaSet};
 
 /// Replicas that stop within this time of each other name no required peer, so any majority of them can restart
 /// with their records.

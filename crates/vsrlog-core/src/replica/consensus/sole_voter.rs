@@ -21,10 +21,11 @@
 
 use std::time::Duration;
 
-use crate::message::{Message, Payload, RecoveryState};
+use vsrlog_format::message::{Message, Payload, RecoveryState};
+use vsrlog_format::storage::StoredState;
+use vsrlog_format::types::{BootId, Instant, ReplicaId, ReplicaSet};
+
 use crate::replica::{Replica, ReplicaOptions};
-use crate::storage::StoredState;
-use crate::types::{BootId, Instant, ReplicaId, ReplicaSet};
 
 #[derive(Clone, Debug)]
 pub(in crate::replica) struct SoleVoterCheck {

@@ -6,11 +6,13 @@
 
 use std::collections::btree_map::{BTreeMap, Entry};
 
-use crate::entry::EntryRange;
-use crate::history::ViewHistory;
-use crate::message::{
+use vsrlog_format::entry::EntryRange;
+use vsrlog_format::history::ViewHistory;
+use vsrlog_format::message::{
     DoViewChange, Heartbeat, Payload, RecoveryState, StartView, ViewChangeReason, VoteConfirmation,
 };
+use vsrlog_format::types::{BootId, OpNumber, ReplicaId, View};
+
 use crate::replica::action::{TraceEvent, stop_inconsistent};
 use crate::replica::consensus::candidate::Candidate;
 use crate::replica::consensus::normal::Backup;
@@ -19,7 +21,6 @@ use crate::replica::consensus::state::target::TargetLog;
 use crate::replica::context::create_context;
 use crate::replica::replication::acknowledgements::Acknowledgements;
 use crate::replica::{Replica, ResendTimer};
-use crate::types::{BootId, OpNumber, ReplicaId, View};
 
 #[derive(Clone, Debug)]
 pub(in crate::replica) struct Voter {

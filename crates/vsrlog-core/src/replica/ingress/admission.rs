@@ -16,15 +16,21 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use crate::checkpoint::ChunkId;
-use crate::config::ProtocolConfig;
-use crate::entry::{Body, EntryContent, EntryKind, MEMORY_REFUSAL_CODE};
-use crate::executor::{ExecutorCommand, FailedRead};
-use crate::message::{
+use vsrlog_checkpoint::checkpoint::ChunkId;
+use vsrlog_executor::executor::{ExecutorCommand, FailedRead};
+use vsrlog_executor::state_machine::{RequestValidator, is_deletion};
+use vsrlog_format::entry::{Body, EntryContent, EntryKind, MEMORY_REFUSAL_CODE};
+use vsrlog_format::message::{
     BundleReader, Forwarded, ForwardedRegistration, ForwardedRejection, ForwardedRequest,
     ForwardingFence, Payload, Submission, ValidationQuery, ValidationResult,
 };
-use crate::quorum::{MAX_REPLICA_COUNT, Membership};
+use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
+use vsrlog_format::session::SessionSummary;
+use vsrlog_format::types::{
+    Checksum, Instant, OpNumber, ReplicaId, ReplicaSet, SessionId, Timestamp,
+};
+
+use crate::config::ProtocolConfig;
 use crate::replica::action::{Action, Actions, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::ingress::evaluation::CheckedRequest;
@@ -39,9 +45,6 @@ use crate::replica::state::checkpoint_schedule::CheckpointSchedule;
 use crate::replica::time::log_time::LogTime;
 use crate::replica::time::timers::{TimerEntry, TimerSchedule};
 use crate::replica::window::ByteWindow;
-use crate::session::SessionSummary;
-use crate::state_machine::{RequestValidator, is_deletion};
-use crate::types::{Checksum, Instant, OpNumber, ReplicaId, ReplicaSet, SessionId, Timestamp};
 
 /// The shortest time between two admissions under a high load.
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(1);

@@ -9,10 +9,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::checkpoint::ChunkId;
-use crate::entry::Body;
-use crate::executor::FailedRead;
-use crate::types::{Checksum, Instant, ReplicaId, ReplicaSet};
+use vsrlog_checkpoint::checkpoint::ChunkId;
+use vsrlog_executor::executor::FailedRead;
+use vsrlog_format::entry::Body;
+use vsrlog_format::types::{Checksum, Instant, ReplicaId, ReplicaSet};
 
 /// Further requests are checked only when their clients retry.
 const MAX_REQUEST_COUNT: usize = 64;

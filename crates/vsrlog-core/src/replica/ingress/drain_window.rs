@@ -7,8 +7,9 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use vsrlog_format::types::{Instant, OpNumber};
+
 use crate::replica::window::ByteWindow;
-use crate::types::{Instant, OpNumber};
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct DrainWindow {

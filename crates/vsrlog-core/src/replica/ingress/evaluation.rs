@@ -1,17 +1,17 @@
 //! Decides what one submission becomes: an entry, a response, or nothing because the log has it already.
 
+use vsrlog_executor::state_machine::is_deletion;
+use vsrlog_format::entry::{Body, EntryContent, EntryKind};
+use vsrlog_format::message::{Register, Registered, RejectionReason, Request};
+use vsrlog_format::session::{Registration, SessionSummary};
+use vsrlog_format::types::{ClientIdentity, ClientRole, OpNumber, SessionId};
 use zerocopy::IntoBytes;
 
-use crate::entry::{Body, EntryContent, EntryKind};
-use crate::message::{Register, Registered, RejectionReason, Request};
 use crate::replica::action::{Actions, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::ingress::sessions::Sessions;
 use crate::replica::ingress::validation::Verdict;
 use crate::replica::state::StateManager;
-use crate::session::{Registration, SessionSummary};
-use crate::state_machine::is_deletion;
-use crate::types::{ClientIdentity, ClientRole, OpNumber, SessionId};
 
 /// A request, and the result of its validation.
 pub(super) struct CheckedRequest {

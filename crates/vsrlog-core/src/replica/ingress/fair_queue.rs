@@ -12,8 +12,9 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use vsrlog_format::types::{ConnectionId, Instant};
+
 use crate::config::ProtocolConfig;
-use crate::types::{ConnectionId, Instant};
 
 /// A connection is alone if no other has submitted anything, at any entry point, for this long.
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(1);

@@ -13,10 +13,12 @@
 
 use std::time::Duration;
 
+use vsrlog_format::entry::EntryRange;
+use vsrlog_format::message::{Fence, Payload};
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
+
 use crate::config::ProtocolConfig;
-use crate::entry::EntryRange;
-use crate::message::{Fence, Payload};
-use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::{Actions, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::ingress::drain_window::DrainWindow;
@@ -25,7 +27,6 @@ use crate::replica::ingress::lag_pacing::LagPacing;
 use crate::replica::replication::acknowledgements::Acknowledgements;
 use crate::replica::window::ByteWindow;
 use crate::replica::{Phase, ResendTimer};
-use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// The time for which an admitted entry may wait for the links of a quorum, beyond the round trips.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(40);

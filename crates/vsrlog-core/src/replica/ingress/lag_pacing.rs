@@ -15,9 +15,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId};
+
 use crate::replica::context::StepContext;
 use crate::replica::ingress::entry_point::EntryPoint;
-use crate::types::{Instant, OpNumber, ReplicaId};
 
 /// The share of a lagging member's rate that is admitted.
 const ADMITTED_SHARE: f64 = 0.9;

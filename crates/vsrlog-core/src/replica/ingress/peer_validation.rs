@@ -10,11 +10,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::entry::Body;
-use crate::message::{ValidationResult, join_requests};
-use crate::quorum::Membership;
+use vsrlog_format::entry::Body;
+use vsrlog_format::message::{ValidationResult, join_requests};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::{Checksum, Instant, ReplicaId, ReplicaSet};
+
 use crate::replica::ResendTimer;
-use crate::types::{Checksum, Instant, ReplicaId, ReplicaSet};
 
 /// A replica is not awaited after this time without a heartbeat, or without a result. Each MiB of a query
 /// adds as much to the latter.
@@ -172,9 +173,10 @@ impl PeerValidation {
 
 #[cfg(test)]
 mod tests {
+    use vsrlog_format::message::split_requests;
+    use vsrlog_format::types::Epoch;
+
     use super::*;
-    use crate::message::split_requests;
-    use crate::types::Epoch;
 
     /// The primary, replica 0, with two queued requests.
     struct Fixture {

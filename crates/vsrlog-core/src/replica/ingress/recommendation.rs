@@ -14,17 +14,18 @@
 
 use std::time::Duration;
 
-use crate::message::{
+use vsrlog_format::message::{
     CLIENT, EntryPoints, Heartbeat, Payload, RecoveryState, ReplayStage, ViewChangeReason,
     ViewNotification,
 };
-use crate::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::{ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, View};
+
 use crate::replica::Phase;
 use crate::replica::action::{Action, Actions, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::ingress::entry_point::EntryPoint;
 use crate::replica::state::StateManager;
-use crate::types::{ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, View};
 
 /// The longest hold time, in `handover_interval_ms`. A failure this long after a return starts again at one.
 const MAX_HOLD_INTERVALS: u32 = 32;

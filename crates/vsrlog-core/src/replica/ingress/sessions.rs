@@ -14,12 +14,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use vsrlog_format::entry::{Body, EntryContent, EntryKind};
+use vsrlog_format::session::{MAX_TICK_UNITS, Registration, SessionSummary, UNITS_PER_TIMEOUT};
+use vsrlog_format::types::{
+    ClientIdentity, ClientRole, Instant, OpNumber, RequestNumber, SessionId,
+};
+
 use crate::config::ProtocolConfig;
-use crate::entry::{Body, EntryContent, EntryKind};
 use crate::replica::context::StepContext;
 use crate::replica::state::StateManager;
-use crate::session::{MAX_TICK_UNITS, Registration, SessionSummary, UNITS_PER_TIMEOUT};
-use crate::types::{ClientIdentity, ClientRole, Instant, OpNumber, RequestNumber, SessionId};
 
 /// The number of scans for idle sessions per session timeout.
 const EXPIRY_SCAN_COUNT: u32 = 8;

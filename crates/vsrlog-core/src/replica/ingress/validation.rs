@@ -10,12 +10,13 @@
 
 use std::collections::BTreeMap;
 
-use crate::entry::Body;
-use crate::executor::{ExecutorCommand, FailedRead};
+use vsrlog_executor::executor::{ExecutorCommand, FailedRead};
+use vsrlog_executor::state_machine::{RequestSelector, RequestValidator, validate_request};
+use vsrlog_format::entry::Body;
+use vsrlog_format::types::{Checksum, Instant, ReplicaSet, Timestamp};
+
 use crate::replica::ingress::awaited_data::AwaitedData;
 use crate::replica::ingress::prefetch::Prefetches;
-use crate::state_machine::{RequestSelector, RequestValidator, validate_request};
-use crate::types::{Checksum, Instant, ReplicaSet, Timestamp};
 
 /// The total size of the requests that one protocol step validates.
 pub(super) const MAX_INLINE_BYTES: usize = 8 << 10;
@@ -187,8 +188,9 @@ impl Validation {
 mod tests {
     use std::time::Duration;
 
+    use vsrlog_checkpoint::checkpoint::ChunkId;
+
     use super::*;
-    use crate::checkpoint::ChunkId;
 
     #[test]
     fn refusal_for_lost_data_is_not_used_twice() {

@@ -1,14 +1,15 @@
 //! Connects [peer validation](super::peer_validation) to heartbeats, messages and the executor.
 
+use vsrlog_executor::executor::ExecutorCommand;
+use vsrlog_executor::state_machine::{IdentifiedValidator, RequestValidator, validate_requests};
+use vsrlog_format::entry::Body;
+use vsrlog_format::message::{Payload, ValidationQuery, ValidationResult};
+use vsrlog_format::types::Checksum;
+
 use super::peer_validation::PeerValidator;
 use super::validation::MAX_INLINE_BYTES;
-use crate::entry::Body;
-use crate::executor::ExecutorCommand;
-use crate::message::{Payload, ValidationQuery, ValidationResult};
 use crate::replica::action::{Action, Actions};
 use crate::replica::context::StepContext;
-use crate::state_machine::{IdentifiedValidator, RequestValidator, validate_requests};
-use crate::types::Checksum;
 
 #[derive(Clone, Debug)]
 pub(in crate::replica) struct ValidationService {

@@ -9,15 +9,16 @@
 
 use std::time::Duration;
 
-use crate::message::{Heartbeat, RecoveryState, Role, StartView, ViewChangeReason};
-use crate::quorum::VoteSummary;
+use vsrlog_format::message::{Heartbeat, RecoveryState, Role, StartView, ViewChangeReason};
+use vsrlog_format::quorum::VoteSummary;
+use vsrlog_format::types::{BootId, Instant, OpNumber, ReplicaId, ReplicaSet};
+
 use crate::replica::Phase;
 use crate::replica::action::{Actions, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::liveness::Liveness;
 use crate::replica::liveness::view_change_timer::{BaseTimeouts, ViewChangeTimer};
 use crate::replica::state::StateManager;
-use crate::types::{BootId, Instant, OpNumber, ReplicaId, ReplicaSet};
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct Election {

@@ -6,14 +6,15 @@
 
 use std::time::Duration;
 
-use crate::message::{Heartbeat, Role, ViewChangeReason};
-use crate::operator::{OperatorError, OperatorReply, OperatorResult};
+use vsrlog_format::message::{Heartbeat, Role, ViewChangeReason};
+use vsrlog_format::operator::{OperatorError, OperatorReply, OperatorResult};
+use vsrlog_format::types::{Instant, ReplicaId, View};
+
 use crate::replica::Phase;
 use crate::replica::action::{Actions, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::liveness::Liveness;
 use crate::replica::state::StateManager;
-use crate::types::{Instant, ReplicaId, View};
 
 /// An offer stays unchanged for this many suspicion timeouts, so that two successors do not compete.
 const OFFER_TIMEOUTS: u32 = 2;

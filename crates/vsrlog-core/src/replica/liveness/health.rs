@@ -7,13 +7,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::executor::ExecutorCommand;
-use crate::message::{Heartbeat, RecoveryState, Role};
+use vsrlog_executor::executor::ExecutorCommand;
+use vsrlog_format::message::{Heartbeat, RecoveryState, Role};
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId};
+
 use crate::replica::Phase;
 use crate::replica::action::{Action, Actions};
 use crate::replica::context::StepContext;
 use crate::replica::liveness::Liveness;
-use crate::types::{Instant, OpNumber, ReplicaId};
 
 /// Measures for how long pending work has not advanced, in running time.
 #[derive(Clone, Copy, Debug, Default)]

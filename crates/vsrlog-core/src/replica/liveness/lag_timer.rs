@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::types::{Instant, OpNumber};
+use vsrlog_format::types::{Instant, OpNumber};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct LagTimer {

@@ -14,8 +14,10 @@ pub(super) mod round_trips;
 mod view_change_timer;
 pub(super) mod view_reason;
 
-use crate::message::{Heartbeat, Role, ViewChangeReason};
-use crate::quorum::VoteSummary;
+use vsrlog_format::message::{Heartbeat, Role, ViewChangeReason};
+use vsrlog_format::quorum::VoteSummary;
+use vsrlog_format::types::{OpNumber, ReplicaId, View};
+
 use crate::replica::action::Actions;
 use crate::replica::context::StepContext;
 use crate::replica::liveness::election::Election;
@@ -26,7 +28,6 @@ use crate::replica::liveness::progress::StallBackoff;
 use crate::replica::liveness::round_trips::RoundTrips;
 use crate::replica::liveness::view_reason::ViewReason;
 use crate::replica::state::StateManager;
-use crate::types::{OpNumber, ReplicaId, View};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Liveness {

@@ -7,15 +7,16 @@
 
 use std::time::Duration;
 
-use crate::history_store::HistorySummary;
-use crate::message::{Heartbeat, Load, RecoveryState, Role, ViewChangeReason};
-use crate::quorum::MAX_REPLICA_COUNT;
+use vsrlog_checkpoint::history_store::HistorySummary;
+use vsrlog_format::message::{Heartbeat, Load, RecoveryState, Role, ViewChangeReason};
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId};
+
 use crate::replica::context::StepContext;
 use crate::replica::liveness::Liveness;
 use crate::replica::liveness::lag_timer::LagTimer;
 use crate::replica::liveness::round_trips::RoundTrips;
 use crate::replica::state::StateManager;
-use crate::types::{Instant, OpNumber, ReplicaId};
 
 /// After this many views without a commit, only lag and space count against a candidate. After the
 /// second number, replicas take turns, because the ratings evidently miss the cause.

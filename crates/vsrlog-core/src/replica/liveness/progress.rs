@@ -8,13 +8,14 @@
 
 use std::time::Duration;
 
-use crate::message::{Heartbeat, Load, ViewChangeReason};
+use vsrlog_format::message::{Heartbeat, Load, ViewChangeReason};
+use vsrlog_format::types::{Instant, ReplicaId, View};
+
 use crate::replica::Phase;
 use crate::replica::context::StepContext;
 use crate::replica::liveness::Liveness;
 use crate::replica::liveness::placement::{Impairments, has_history};
 use crate::replica::state::StateManager;
-use crate::types::{Instant, ReplicaId, View};
 
 /// Multiplies the duration of a stall that causes a handover.
 const BACKOFF_FACTOR: u32 = 4;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::types::Instant;
+use vsrlog_format::types::Instant;
 
 /// Without slow disks, the timeout is at most `2.pow(MAX_BACKOFF_EXPONENT)` suspicion timeouts.
 const MAX_BACKOFF_EXPONENT: u32 = 5;

@@ -1,11 +1,12 @@
 //! Why a view was given up. The replica that proposes the next view decides that from the complaints
 //! that it hears, heartbeats spread it, and every replica reports it once.
 
-use crate::message::{Role, ViewChangeReason};
+use vsrlog_format::message::{Role, ViewChangeReason};
+use vsrlog_format::types::{ReplicaId, View};
+
 use crate::replica::action::{Action, Actions};
 use crate::replica::context::StepContext;
 use crate::replica::liveness::election::Election;
-use crate::types::{ReplicaId, View};
 
 /// A view that a replica has entered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,8 +10,9 @@
 
 use std::time::Duration;
 
+use vsrlog_format::types::{Instant, OpNumber};
+
 use crate::replica::context::StepContext;
-use crate::types::{Instant, OpNumber};
 
 /// Bulk traffic suffices while it fetches this many entries for each new one.
 const MIN_BULK_RATE_RATIO: f64 = 1.5;

@@ -13,12 +13,13 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::message::{Fence, Payload, RangeUnavailable, RequestRange};
+use vsrlog_format::message::{Fence, Payload, RangeUnavailable, RequestRange};
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
+
 use crate::replica::action::{Actions, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::log_repair::repair::Repair;
 use crate::replica::state::state_transfer::{SILENCE_TIMEOUTS, STALL_TIMEOUTS};
-use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// The number of concurrent transfers to one replica. A transfer's slot is its id modulo this.
 pub(in crate::replica) const TRANSFER_SLOT_COUNT: usize = 3;

@@ -7,15 +7,18 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::entry::EntryRange;
-use crate::message::{Fence, Payload, Prepare, RangeUnavailable, RequestRange, TrafficClass};
+use vsrlog_format::entry::EntryRange;
+use vsrlog_format::message::{
+    Fence, Payload, Prepare, RangeUnavailable, RequestRange, TrafficClass,
+};
+use vsrlog_format::types::{OpNumber, ReplicaId};
+
 use crate::replica::action::Actions;
 use crate::replica::consensus::state::log::{Load, Reader};
 use crate::replica::context::{LogContext, StepContext};
 use crate::replica::ingress::drain_window::DrainWindow;
 use crate::replica::log_repair::range_fetcher::TRANSFER_SLOT_COUNT;
 use crate::replica::window::ByteWindow;
-use crate::types::{OpNumber, ReplicaId};
 
 /// The time for which the entries of an urgent transfer may wait for the link, beyond the round trips.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(40);

@@ -5,8 +5,10 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::entry::EntryRange;
-use crate::message::RequestRange;
+use vsrlog_format::entry::EntryRange;
+use vsrlog_format::message::RequestRange;
+use vsrlog_format::types::{BootId, Instant, OpNumber};
+
 use crate::replica::action::Actions;
 use crate::replica::consensus::state::log::Reader;
 use crate::replica::consensus::state::target::find_authentic_prefix;
@@ -17,7 +19,6 @@ use crate::replica::log_repair::range_fetcher::{
 };
 use crate::replica::log_repair::salvage::Salvage;
 use crate::replica::{Phase, ResendTimer};
-use crate::types::{BootId, Instant, OpNumber};
 
 const EXTENSION_SLOT: usize = 0;
 const DAMAGE_SLOT: usize = 1;
@@ -163,7 +164,7 @@ impl Repair {
         self.stream = Stream { last_op, ..Stream::default() };
     }
 
-    /// See [`Heartbeat::streamed_op`](crate::message::Heartbeat::streamed_op).
+    /// See [`Heartbeat::streamed_op`](vsrlog_format::message::Heartbeat::streamed_op).
     pub(in crate::replica) fn get_streamed_op(&self, context: &StepContext) -> OpNumber {
         match context.consensus.get_phase() {
             Phase::Backup(backup)

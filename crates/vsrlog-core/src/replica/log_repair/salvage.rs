@@ -5,12 +5,13 @@
 //!   committed, and the entry may precede the view history, so that no viewstamp identifies it.
 //!   The next entry's `parent_checksum` does, so such a range is fetched backwards from its end.
 
-use crate::entry::EntryRange;
+use vsrlog_format::entry::EntryRange;
+use vsrlog_format::types::{Checksum, Instant, OpNumber};
+
 use crate::replica::action::Actions;
 use crate::replica::consensus::state::log::Reader;
 use crate::replica::context::{LogContext, StepContext};
 use crate::replica::log_repair::repair::Repair;
-use crate::types::{Checksum, Instant, OpNumber};
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct Salvage {

@@ -3,13 +3,14 @@
 
 use std::time::Duration;
 
-use crate::checkpoint::{ChunkCommand, ChunkId};
+use vsrlog_checkpoint::checkpoint::{ChunkCommand, ChunkId};
+use vsrlog_format::entry::EntryRange;
+use vsrlog_format::types::{Instant, OpNumber};
+
 use crate::config::ProtocolConfig;
-use crate::entry::EntryRange;
 use crate::replica::action::{Action, Actions};
 use crate::replica::consensus::state::log::Reader;
 use crate::replica::context::{LogContext, StepContext};
-use crate::types::{Instant, OpNumber};
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct Scrubber {

@@ -10,18 +10,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use vsrlog_format::entry::{Body, EntryRange};
+use vsrlog_format::message::{CheckOp, LostHistory, RecoveryState, StaleRead};
+use vsrlog_format::message::{LogTrimmed, Payload, ReadReply, RejectionReason, RequestEntries};
+use vsrlog_format::op_gaps::{OpGap, OpGaps};
+use vsrlog_format::types::{ConnectionId, Instant, OpNumber, SessionId};
 
-use crate::entry::{Body, EntryRange};
-use crate::message::{CheckOp, LostHistory, RecoveryState, StaleRead};
-use crate::message::{LogTrimmed, Payload, ReadReply, RejectionReason, RequestEntries};
-use crate::op_gaps::{OpGap, OpGaps};
 use crate::replica::action::Actions;
 use crate::replica::consensus::state::log::Reader;
 use crate::replica::context::{LogContext, StepContext};
 use crate::replica::log_repair::repair::Repair;
 use crate::replica::queries::Queries;
 use crate::replica::state::StateManager;
-use crate::types::{ConnectionId, Instant, OpNumber, SessionId};
 
 /// Below a client's default retry timeout, so that a waiting poll is not repeated.
 const POLL_TIMEOUT: Duration = Duration::from_millis(200);

@@ -5,16 +5,16 @@ mod read_budget;
 mod reads;
 
 use bytes::Bytes;
+use vsrlog_executor::executor::ExecutorCommand;
+use vsrlog_format::message::{Payload, RejectionReason};
+use vsrlog_format::types::{ConnectionId, ReplicaId, SessionId};
 
-use crate::executor::ExecutorCommand;
-use crate::message::{Payload, RejectionReason};
 use crate::replica::action::{Action, Actions};
 use crate::replica::context::StepContext;
 use crate::replica::queries::local_reads::LocalReads;
 use crate::replica::queries::read_budget::ReadBudget;
 use crate::replica::queries::reads::Reads;
 use crate::replica::state::StateManager;
-use crate::types::{ConnectionId, ReplicaId, SessionId};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Queries {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::message::HEADER_SIZE;
-use crate::types::ConnectionId;
+use vsrlog_format::message::HEADER_SIZE;
+use vsrlog_format::types::ConnectionId;
 
 /// Four times what a client has in flight by default. One commit can make them all ready at once.
 const MAX_CONNECTION_READ_COUNT: usize = 1024;

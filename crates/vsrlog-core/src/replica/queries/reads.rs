@@ -15,11 +15,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use vsrlog_format::entry::Body;
+use vsrlog_format::message::{Payload, Read, ReadIndex, RejectionReason, RequestReadIndex};
+use vsrlog_format::message::{RecoveryState, ViewConfirmation};
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::{ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, SessionId};
 
-use crate::entry::Body;
-use crate::message::{Payload, Read, ReadIndex, RejectionReason, RequestReadIndex};
-use crate::message::{RecoveryState, ViewConfirmation};
-use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::Actions;
 use crate::replica::consensus::boots::Boots;
 use crate::replica::context::StepContext;
@@ -27,7 +28,6 @@ use crate::replica::queries::Queries;
 use crate::replica::queries::read_budget::ReadBudget;
 use crate::replica::state::StateManager;
 use crate::replica::{Phase, ResendTimer};
-use crate::types::{ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, SessionId};
 
 /// The least time between the beginnings of overlapping rounds, which bounds the rate of their messages.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(1);

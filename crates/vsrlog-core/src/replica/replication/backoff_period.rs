@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::types::Instant;
+use vsrlog_format::types::Instant;
 
 /// The range of a period's duration, in suspicion timeouts.
 const MIN_TIMEOUT_COUNT: u32 = 16;

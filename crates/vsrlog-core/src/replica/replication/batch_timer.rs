@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
-use crate::message::Submission;
+use vsrlog_format::message::Submission;
+use vsrlog_format::types::Instant;
+
 use crate::replica::action::Actions;
 use crate::replica::context::StepContext;
 use crate::replica::time::clock::Clock;
-use crate::types::Instant;
 
 const MIN_UNDELAYED_BYTES: usize = 64 << 10;
 

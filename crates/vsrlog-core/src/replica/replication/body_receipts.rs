@@ -9,14 +9,15 @@
 
 use std::collections::VecDeque;
 
-use crate::message::{BodyReceipt, ForwardedRequest, Message, Payload};
-use crate::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::message::{BodyReceipt, ForwardedRequest, Message, Payload};
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::{Instant, ReplicaId, ReplicaSet};
+
 use crate::replica::action::{Actions, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::replication::BodyDistribution;
 use crate::replica::replication::backoff_period::BackoffPeriod;
 use crate::replica::replication::bodies::MAX_WAIT_TIMEOUTS;
-use crate::types::{Instant, ReplicaId, ReplicaSet};
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct BodyReceipts {

@@ -17,11 +17,12 @@
 
 use std::time::Duration;
 
-use crate::message::RejectionReason;
+use vsrlog_format::message::RejectionReason;
+use vsrlog_format::types::{Instant, OpNumber, ReplicaSet};
+
 use crate::replica::action::{Actions, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::state::StateManager;
-use crate::types::{Instant, OpNumber, ReplicaSet};
 
 /// The share of `max_checkpoint_overrun_bytes` that is admitted without delay.
 const UNDELAYED_OVERRUN_SHARE: f64 = 1.0 / 16.0;

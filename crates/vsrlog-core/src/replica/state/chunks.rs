@@ -4,15 +4,17 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use crate::checkpoint::{ChunkCommand, ChunkId};
-use crate::entry::Body;
-use crate::message::{ChunkRequest, Payload};
+use vsrlog_checkpoint::checkpoint::{ChunkCommand, ChunkId};
+use vsrlog_checkpoint::history_store::ChunkIdExt;
+use vsrlog_format::entry::Body;
+use vsrlog_format::message::{ChunkRequest, Payload};
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
+
 use crate::replica::ResendTimer;
 use crate::replica::action::{Action, Actions, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::state::StateManager;
 use crate::replica::state::state_transfer::{SILENCE_TIMEOUTS, STALL_TIMEOUTS};
-use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// The most chunks that one fetcher has in flight, however small they are.
 const MAX_REQUEST_COUNT: usize = 32;

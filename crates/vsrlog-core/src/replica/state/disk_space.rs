@@ -13,15 +13,15 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use vsrlog_checkpoint::history_store::HistorySummary;
+use vsrlog_format::message::RejectionReason;
+use vsrlog_format::storage::{DiskState, LogSpace};
+use vsrlog_format::types::{Instant, OpNumber, ReplicaSet};
 
-use crate::history_store::HistorySummary;
-use crate::message::{Heartbeat, RejectionReason};
 use crate::replica::action::Actions;
 use crate::replica::context::StepContext;
 use crate::replica::liveness::health::Health;
 use crate::replica::state::StateManager;
-use crate::storage::{DiskState, LogSpace};
-use crate::types::{Instant, OpNumber, ReplicaSet};
 
 /// A backup that no quorum needs shortens the checkpoint interval of the others by at most this factor.
 const MAX_INTERVAL_DIVISOR: u64 = 16;
@@ -173,12 +173,6 @@ impl DiskSpace {
             Some(RejectionReason::DiskFull) => usize::MAX,
             _ => own.max_in_flight_bytes.min(max_peer_in_flight_bytes.unwrap_or(u64::MAX)) as usize,
         }
-    }
-}
-
-impl Heartbeat {
-    pub(in crate::replica) fn is_disk_full(&self) -> bool {
-        self.max_checkpoint_interval_bytes == 0
     }
 }
 

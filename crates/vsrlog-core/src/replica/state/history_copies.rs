@@ -5,12 +5,13 @@
 
 use std::time::Duration;
 
-use crate::history_store::HistorySummary;
-use crate::operator::{ChangeRefusal, MembershipChange};
-use crate::quorum::Membership;
+use vsrlog_checkpoint::history_store::HistorySummary;
+use vsrlog_format::operator::{ChangeRefusal, MembershipChange};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::{OpNumber, ReplicaId, ReplicaSet};
+
 use crate::replica::context::StepContext;
 use crate::replica::state::StateManager;
-use crate::types::{OpNumber, ReplicaId, ReplicaSet};
 
 /// A replay or a checkpoint that makes no progress for this long may hang, and only a state transfer can replace it.
 const COMPUTATION_TIMEOUT: Duration = Duration::from_secs(30);

@@ -1,21 +1,26 @@
-//! Drives the [`HistoryWorker`](crate::history_store::HistoryWorker)s.
+//! Drives the [`HistoryWorker`](vsrlog_checkpoint::history_store::HistoryWorker)s.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::checkpoint::ChunkId;
-use crate::history_store::{CopyCheck, HistoryCommand, HistoryEvent, HistoryRoot, HistoryWorkerId};
-use crate::history_store::{HistoryStatus, HistorySummary, Lineage, SegmentSources, StepOutcome};
-use crate::message::Role;
-use crate::operator::ChangeRefusal;
+use vsrlog_checkpoint::checkpoint::ChunkId;
+use vsrlog_checkpoint::history_store::{
+    ChunkIdExt, CopyCheck, HistoryCommand, HistoryEvent, HistoryRoot, HistoryWorkerId,
+};
+use vsrlog_checkpoint::history_store::{
+    HistoryStatus, HistorySummary, Lineage, SegmentSources, StepOutcome,
+};
+use vsrlog_format::message::Role;
+use vsrlog_format::operator::ChangeRefusal;
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
+
 use crate::replica::action::{Action, Actions, FatalError, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::state::StateManager;
 use crate::replica::state::chunks::ChunkFetcher;
 use crate::replica::state::removal_check::RemovalCheck;
-use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// The pause of a worker without work, and after an error, in suspicion timeouts.
 const IDLE_TIMEOUTS: u32 = 2;
@@ -442,17 +447,14 @@ impl StateManager {
     ) -> Option<HistoryStatus> {
         let source_replicas =
             self.history.has_segments().then(|| self.find_history_sources(context, None))?;
-        Some(HistoryStatus {
-            copy_count: self.count_lossless_copies(context, source_replicas),
-            voter_copy_count: context
-                .consensus
-                .get_membership()
-                .count_voters(source_replicas.iter()),
-            archive_error: (self.history.archive_error.as_ref())
-                .or(self.history.archive_task_error.as_ref())
-                .cloned(),
-            ..self.history.status
-        })
+        let mut status = self.history.status.clone();
+        status.copy_count = self.count_lossless_copies(context, source_replicas);
+        status.voter_copy_count =
+            context.consensus.get_membership().count_voters(source_replicas.iter());
+        status.archive_error = (self.history.archive_error.as_ref())
+            .or(self.history.archive_task_error.as_ref())
+            .cloned();
+        Some(status)
     }
 }
 

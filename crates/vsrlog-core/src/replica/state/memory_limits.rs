@@ -6,13 +6,14 @@
 
 use std::num::NonZeroU64;
 
-use crate::entry::EntryContent;
-use crate::memory::{MemoryBudget, MemoryEstimator, UNSAVED_BYTES_PER_ENTRY_BYTE};
-use crate::quorum::Membership;
+use vsrlog_format::entry::EntryContent;
+use vsrlog_format::memory::{MemoryBudget, MemoryEstimator, UNSAVED_BYTES_PER_ENTRY_BYTE};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::OpNumber;
+
 use crate::replica::liveness::peers::Peers;
 use crate::replica::state::StateManager;
 use crate::replica::window::ByteWindow;
-use crate::types::OpNumber;
 
 #[derive(Clone, Debug)]
 pub(in crate::replica) struct MemoryLimits {

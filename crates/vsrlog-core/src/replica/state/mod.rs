@@ -21,9 +21,11 @@ pub(super) mod required_log;
 pub(super) mod shutdown_checkpoint;
 pub(super) mod state_transfer;
 
-use crate::message::Heartbeat;
-use crate::op_gaps::OpGaps;
-use crate::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::message::Heartbeat;
+use vsrlog_format::op_gaps::OpGaps;
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::storage::StoredState;
+
 use crate::replica::ReplicaOptions;
 use crate::replica::context::StepContext;
 use crate::replica::state::apply::ApplyFeed;
@@ -39,7 +41,6 @@ use crate::replica::state::replay_check::ReplayCheck;
 use crate::replica::state::required_log::RequiredLog;
 use crate::replica::state::shutdown_checkpoint::ShutdownCheckpoint;
 use crate::replica::state::state_transfer::StateTransfer;
-use crate::storage::StoredState;
 
 #[derive(Clone, Debug)]
 pub(super) struct StateManager {

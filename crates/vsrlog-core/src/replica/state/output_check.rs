@@ -9,14 +9,15 @@
 
 use std::collections::VecDeque;
 
-use crate::executor::{ExecutorCommand, WithheldOutput};
-use crate::message::{Heartbeat, ReplyMark};
-use crate::quorum::MAX_REPLICA_COUNT;
+use vsrlog_executor::executor::{ExecutorCommand, WithheldOutput};
+use vsrlog_format::message::{Heartbeat, ReplyMark};
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
+
 use crate::replica::action::{Action, Actions};
 use crate::replica::context::StepContext;
 use crate::replica::state::StateManager;
 use crate::replica::state::replay_check::can_capture_state;
-use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct OutputCheck {

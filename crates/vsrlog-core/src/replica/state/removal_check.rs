@@ -7,9 +7,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::checkpoint::ChunkId;
-use crate::history_store::{CopyCheck, HistorySummary, HistoryWorkerId, IntactCopy};
-use crate::types::{Instant, ReplicaSet};
+use vsrlog_checkpoint::checkpoint::ChunkId;
+use vsrlog_checkpoint::history_store::{CopyCheck, HistorySummary, HistoryWorkerId, IntactCopy};
+use vsrlog_format::types::{Instant, ReplicaSet};
 
 /// A client repeats its request for the removal. After this long without one, the check ends and its result is void.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);

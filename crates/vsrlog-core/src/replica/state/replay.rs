@@ -3,16 +3,17 @@
 
 use std::time::Duration;
 
-use crate::config::ProtocolConfig;
-use crate::message::{
+use vsrlog_format::message::{
     ExecutableState, Heartbeat, RecoveryState, ReplayReport, ReplayStage, ReplyMark,
 };
+use vsrlog_format::storage::{ExecutableRecord, StoredReplyMark, StoredState};
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId};
+
+use crate::config::ProtocolConfig;
 use crate::replica::action::{Action, Actions, TraceEvent};
 use crate::replica::context::{LogContext, StepContext};
 use crate::replica::state::StateManager;
 use crate::replica::state::replay_check::{ReplayDecision, ReplayInputs, get_confirmed_op};
-use crate::storage::{ExecutableRecord, StoredReplyMark, StoredState};
-use crate::types::{Instant, OpNumber, ReplicaId};
 
 /// The time between two saves of a changing checksum. It is random, so that the replicas of a quorum do not
 /// write their superblocks at the same time.

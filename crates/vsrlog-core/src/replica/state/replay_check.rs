@@ -22,16 +22,17 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::checkpoint::CheckpointDescriptor;
-use crate::config::ProtocolConfig;
-use crate::message::{
+use vsrlog_checkpoint::checkpoint::CheckpointDescriptor;
+use vsrlog_format::message::{
     CheckpointOrigin, Heartbeat, RecoveryState, ReplayReport, ReplayStage, ReplyMark,
 };
+use vsrlog_format::storage::{ExecutableRecord, StoredReplyMark, StoredState};
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId};
+
+use crate::config::ProtocolConfig;
 use crate::replica::action::FatalError;
 use crate::replica::context::StepContext;
 use crate::replica::state::replay_consent::{ReplayConsent, ReplayProgress};
-use crate::storage::{ExecutableRecord, StoredReplyMark, StoredState};
-use crate::types::{Instant, OpNumber, ReplicaId};
 
 /// The number of its latest checkpoints about which a process answers its peers.
 const MAX_RECORDED_CHECKPOINTS: usize = 4096;
@@ -259,7 +260,7 @@ impl ReplayCheck {
     }
 
     /// Records the executable in `heartbeat`, which may be this replica's own. Once the check has finished, returns
-    /// the [majority op](crate::verdict::VerdictRecord::get_majority_op) to store.
+    /// the [majority op](vsrlog_format::verdict::VerdictRecord::get_majority_op) to store.
     pub(super) fn update_majority_op(
         &mut self,
         context: &StepContext,

@@ -13,13 +13,14 @@
 //! have no earlier results. The replicas recognize them by reporting what their logs held at the boot. A rolled-back
 //! disk omits a request from its report, so a stored checksum of the replies overrides those reports.
 
+use vsrlog_format::message::{BootLog, ExecutableState, Heartbeat, ReplayStage};
+use vsrlog_format::storage::{ExecutableRecord, StoredState};
+use vsrlog_format::types::{OpNumber, ReplicaId, ReplicaSet};
+
 use crate::config::ProtocolConfig;
-use crate::message::{BootLog, ExecutableState, Heartbeat, ReplayStage};
 use crate::replica::action::FatalError;
 use crate::replica::context::StepContext;
 use crate::replica::state::replay_check::{ReplayDecision, ReplayInputs};
-use crate::storage::{ExecutableRecord, StoredState};
-use crate::types::{OpNumber, ReplicaId, ReplicaSet};
 
 /// Replaces the low bits of an executable if the voters record different ones, or one that they do not name.
 const CONFLICTING_EXECUTABLES: u32 = ExecutableRecord::UNKNOWN_ID as u32;
@@ -37,7 +38,7 @@ pub(super) struct ReplayConsent {
     equal_members: ReplicaSet,
     /// The members that have last finished a replay with another one.
     other_members: ReplicaSet,
-    /// See [`find_contested_executable`](crate::verdict::VerdictRecord::find_contested_executable).
+    /// See [`find_contested_executable`](vsrlog_format::verdict::VerdictRecord::find_contested_executable).
     contested_executable: Option<u32>,
     /// See [`ExecutableRecord::get_low_bits`].
     recorded_executable: u32,

@@ -1,5 +1,5 @@
 //! Keeps the ops that the state machine
-//! [requires](crate::state_machine::StateMachine::get_last_required_op).
+//! [requires](vsrlog_executor::state_machine::StateMachine::get_last_required_op).
 //!
 //! When a state transfer resets a log with such ops, storage preserves its committed entries. They take no part in
 //! the protocol. The replica serves them to subscribers, until a checkpoint no longer requires them. Each reset may
@@ -7,12 +7,13 @@
 
 use std::ops::RangeInclusive;
 
-use crate::op_gaps::NO_GAPS;
+use vsrlog_format::op_gaps::NO_GAPS;
+use vsrlog_format::storage::ReadOutcome;
+use vsrlog_format::types::OpNumber;
+
 use crate::replica::context::StepContext;
 use crate::replica::log_repair::repair::Repair;
 use crate::replica::state::StateManager;
-use crate::storage::ReadOutcome;
-use crate::types::OpNumber;
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct RequiredLog {
@@ -25,7 +26,7 @@ pub(in crate::replica) struct RequiredLog {
     pending_unconfirmed_ops: Vec<RangeInclusive<OpNumber>>,
     /// The op of the last read of the preserved log that found damage, until a read returns it.
     damaged_preserved_op: Option<OpNumber>,
-    /// [`StateMachine::get_last_required_op`](crate::state_machine::StateMachine::get_last_required_op).
+    /// [`StateMachine::get_last_required_op`](vsrlog_executor::state_machine::StateMachine::get_last_required_op).
     pub(super) last_required_op: OpNumber,
 }
 

@@ -6,11 +6,12 @@
 
 use std::time::Duration;
 
-use crate::message::{Heartbeat, ReplayStage};
+use vsrlog_format::message::{Heartbeat, ReplayStage};
+use vsrlog_format::types::{Instant, OpNumber};
+
 use crate::replica::context::StepContext;
 use crate::replica::liveness::health::Health;
 use crate::replica::state::StateManager;
-use crate::types::{Instant, OpNumber};
 
 /// The largest checkpoint that a shutdown requests unless it is final.
 const MAX_OPTIONAL_CHECKPOINT_BYTES: u64 = 8 << 20;

@@ -18,16 +18,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, ChunkCommand, ChunkId};
+use vsrlog_checkpoint::history_store::Lineage;
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
-use crate::checkpoint::{CheckpointDescriptor, ChunkCommand, ChunkId};
-use crate::history_store::Lineage;
 use crate::replica::ResendTimer;
 use crate::replica::action::{Action, Actions, TraceEvent};
 use crate::replica::context::{LogContext, StepContext};
 use crate::replica::log_repair::repair::Repair;
 use crate::replica::state::StateManager;
 use crate::replica::state::chunks::ChunkFetcher;
-use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// A fetch has failed when it has made no progress for this many suspicion timeouts.
 pub(in crate::replica) const STALL_TIMEOUTS: u32 = 16;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::types::{Instant, OpNumber};
+use vsrlog_format::types::{Instant, OpNumber};
 
 /// A shorter stall is within the precision of log time.
 const MIN_OUTAGE: Duration = Duration::from_secs(1);

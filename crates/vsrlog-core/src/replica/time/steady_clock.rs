@@ -13,9 +13,9 @@
 
 use std::time::Duration;
 
-use crate::message::SteadyState;
-use crate::quorum::MAX_REPLICA_COUNT;
-use crate::types::Instant;
+use vsrlog_format::message::SteadyState;
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::types::Instant;
 
 /// The clocks of one voter. A peer's are lower bounds, because its heartbeat took some time.
 #[derive(Clone, Copy, Debug, Default)]

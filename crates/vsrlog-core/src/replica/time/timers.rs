@@ -1,4 +1,4 @@
-//! When the primary appends the entries for the state machine's [timers](crate::timer).
+//! When the primary appends the entries for the state machine's [timers](vsrlog_executor::timer).
 //!
 //! Safety does not depend on this file: an executor ignores a `Timer` entry that has not reached the deadline.
 //!
@@ -11,13 +11,14 @@
 
 use std::time::Duration;
 
-use crate::entry::{Body, EntryContent, EntryKind};
+use vsrlog_executor::timer::{Deadline, PendingTimer};
+use vsrlog_format::entry::{Body, EntryContent, EntryKind};
+use vsrlog_format::types::{Instant, OpNumber, Timestamp};
+
 use crate::replica::action::Actions;
 use crate::replica::context::StepContext;
 use crate::replica::state::apply::ApplyFeed;
 use crate::replica::time::log_time::{LogTime, NextTimestamp};
-use crate::timer::{Deadline, PendingTimer};
-use crate::types::{Instant, OpNumber, Timestamp};
 
 /// Steps are frequent under load, and a check samples the clocks of all voters.
 const CHECK_INTERVAL: Duration = Duration::from_millis(1);

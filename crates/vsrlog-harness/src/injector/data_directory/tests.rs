@@ -9,8 +9,8 @@ use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, Client, ClientOptions, Config, Connector, Replica,
     ReplicaId, ReplicaLocation, Snapshot, StateMachine,
 };
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::Epoch;
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::Epoch;
 use vsrlog_storage::{ReplicaIdentity, Storage, StorageOptions};
 
 use super::*;

@@ -2,8 +2,8 @@
 
 use std::convert::Infallible;
 
-use vsrlog_core::entry::{Body, EntryContent, EntryKind, LogHead};
-use vsrlog_core::types::{Checksum, Epoch, SessionId, Timestamp, View};
+use vsrlog_format::entry::{Body, EntryContent, EntryKind, LogHead};
+use vsrlog_format::types::{Checksum, Epoch, SessionId, Timestamp, View};
 
 use super::VerificationError::*;
 use super::*;

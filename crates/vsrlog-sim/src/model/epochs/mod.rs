@@ -18,11 +18,11 @@ use std::time::Duration;
 
 pub use options::{EpochOptions, EpochRule, VoterSet};
 use stateright::{Model, Property};
-use vsrlog_core::message;
-use vsrlog_core::quorum::{
+use vsrlog_format::message;
+use vsrlog_format::quorum::{
     Member, MemberRole, Membership, MembershipRecord, VoteSummary, select_tie_breakers,
 };
-use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet};
+use vsrlog_format::types::{Epoch, ReplicaId, ReplicaSet};
 use zerocopy::IntoBytes;
 
 use self::state::{RecoveryState, ReplicaState, State};

@@ -3,8 +3,8 @@
 use std::str::FromStr;
 
 use clap::{Args, ValueEnum};
-use vsrlog_core::quorum::MemberRole;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_format::quorum::MemberRole;
+use vsrlog_format::types::ReplicaId;
 
 use crate::model::state::{MAX_VIEW, ReplicaMask};
 

@@ -12,11 +12,11 @@ use std::fmt::Debug;
 use std::sync::Mutex;
 
 use stateright::{Model, Property};
-use vsrlog_core::entry::LogHead;
-use vsrlog_core::message::{Message, Payload, RangeUnavailable, RecoveryState, Role};
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::{Checksum, OpNumber, ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, ReplicaStatus};
+use vsrlog_format::entry::LogHead;
+use vsrlog_format::message::{Message, Payload, RangeUnavailable, RecoveryState, Role};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::{Checksum, OpNumber, ReplicaId, View};
 
 use self::node::{Input, Node, Packet, create_message};
 use super::options::{InvalidModelOptions, ModelOptions};

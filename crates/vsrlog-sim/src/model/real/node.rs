@@ -4,17 +4,16 @@
 //! them: it never consumes a message, offers evidence of every view, and offers every synced log to
 //! every replica as a `Prepare`. A message for a quorum arrives right after its sender's boot records.
 
-use vsrlog_core::entry::{Body, Entry, EntryRange};
-use vsrlog_core::message::{
+use vsrlog_core::{Action, Now, ProtocolConfig, Replica, ReplicaOptions, TraceEvent};
+use vsrlog_executor::ExecutorEvent;
+use vsrlog_format::entry::{Body, Entry, EntryRange};
+use vsrlog_format::message::{
     BootRecord, CLIENT, Message, NoFields, Payload, Prepare, PrepareOk, RecoveryState, Register,
 };
-use vsrlog_core::quorum::{INITIAL_VERSION, MAX_REPLICA_COUNT, Membership};
-use vsrlog_core::storage::{StoredState, WriteOperation};
-use vsrlog_core::types::{
+use vsrlog_format::quorum::{INITIAL_VERSION, MAX_REPLICA_COUNT, Membership};
+use vsrlog_format::storage::{StoredState, WriteOperation};
+use vsrlog_format::types::{
     BootId, ClientAddress, ConnectionId, Instant, OpNumber, ReplicaId, Timestamp, View,
-};
-use vsrlog_core::{
-    Action, ExecutorEvent, Now, ProtocolConfig, Replica, ReplicaOptions, TraceEvent,
 };
 
 const NOW: Now = Now { monotonic: Instant(0), wall: Timestamp(0) };

@@ -21,8 +21,8 @@ use std::time::Duration;
 
 pub use options::{ResumptionOptions, ResumptionRule};
 use stateright::{Model, Property};
-use vsrlog_core::quorum::{Member, Membership, MembershipRecord, select_tie_breakers};
-use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet};
+use vsrlog_format::quorum::{Member, Membership, MembershipRecord, select_tie_breakers};
+use vsrlog_format::types::{Epoch, ReplicaId, ReplicaSet};
 
 use self::state::{ReplicaState, State};
 use self::step::Step;

@@ -1,6 +1,6 @@
 //! The state of the model of resumption.
 
-use vsrlog_core::types::{ReplicaId, ReplicaSet};
+use vsrlog_format::types::{ReplicaId, ReplicaSet};
 
 use super::options::MAX_REPLICA_COUNT;
 

@@ -1,6 +1,6 @@
 //! The steps of the model of resumption.
 
-use vsrlog_core::types::{ReplicaId, ReplicaSet};
+use vsrlog_format::types::{ReplicaId, ReplicaSet};
 
 use super::state::{Admissions, Disk, Evidence, Phase, ReplicaState, State};
 use super::{ResumptionModel, ResumptionRule as Rule};

@@ -1,8 +1,8 @@
 //! Which evidence a set of voters accepts, and whether they are a quorum.
 
-use vsrlog_core::message::RecoveryState;
-use vsrlog_core::quorum::{VoteConditions, VoteSummary};
-use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet};
+use vsrlog_format::message::RecoveryState;
+use vsrlog_format::quorum::{VoteConditions, VoteSummary};
+use vsrlog_format::types::{Epoch, ReplicaId, ReplicaSet};
 
 use super::state::{Evidence, Phase, State};
 use super::{ResumptionModel, ResumptionRule as Rule};

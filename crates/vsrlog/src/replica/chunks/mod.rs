@@ -22,11 +22,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::sync::OwnedSemaphorePermit;
-use vsrlog_core::checkpoint::{
+use vsrlog_checkpoint::checkpoint::{
     CheckpointError, ChunkEvent, ChunkId, ChunkStore, ExternalChunkStore, MirroredChunkStore,
 };
-use vsrlog_core::history_store::{SegmentId, TieredStore};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_checkpoint::history_store::{ChunkIdExt, SegmentId, TieredStore};
+use vsrlog_format::types::ReplicaId;
 
 pub(super) use self::job_store::JobStore;
 pub(super) use self::pacer::{DiskLoad, Pacer, RateMeter};
@@ -268,8 +268,8 @@ mod tests {
     use std::path::Path;
     use std::sync::Barrier;
 
-    use vsrlog_core::history_store::{Archive, ArchiveError};
-    use vsrlog_core::types::OpNumber;
+    use vsrlog_checkpoint::history_store::{Archive, ArchiveError};
+    use vsrlog_format::types::OpNumber;
     use vsrlog_storage::{DirectoryMetadata, FileDisk};
 
     use super::*;

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use vsrlog_core::types::{OpNumber, ReplicaSet};
 use vsrlog_core::{DiskStatus, ReplicaStatus, WaitReason};
+use vsrlog_format::types::{OpNumber, ReplicaSet};
 
 use crate::replica::lifecycle::Lifecycle;
 

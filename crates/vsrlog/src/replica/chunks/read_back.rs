@@ -3,9 +3,9 @@
 //! One intact copy repairs all others, so the replicas share the work by rendezvous hashing. Of the replicas that write
 //! a chunk, that with the highest rank reads it, whichever of the others it sees. Until it has, it keeps its log.
 
-use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore};
-use vsrlog_core::history_store::{PaceFn, SegmentId, TieredStore};
-use vsrlog_core::types::{ReplicaId, ReplicaSet};
+use vsrlog_checkpoint::checkpoint::{CheckpointError, ChunkId, ChunkStore};
+use vsrlog_checkpoint::history_store::{PaceFn, SegmentId, TieredStore};
+use vsrlog_format::types::{ReplicaId, ReplicaSet};
 
 /// Returns whether `replica` reads back chunk or segment `id`, which `peers` write too.
 pub(super) fn is_assigned_reader(id: ChunkId, replica: ReplicaId, peers: ReplicaSet) -> bool {

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, select, unbounded};
-use vsrlog_core::checkpoint::{CheckpointError, ChunkId};
+use vsrlog_checkpoint::checkpoint::{CheckpointError, ChunkId};
 
 use crate::replica::ReplicaError;
 use crate::replica::lifecycle::{Lifecycle, TaskPool, ThreadGroup};
@@ -121,7 +121,7 @@ impl ReadPool {
 mod tests {
     use std::sync::Barrier;
 
-    use vsrlog_core::types::ReplicaId;
+    use vsrlog_format::types::ReplicaId;
 
     use super::*;
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use vsrlog_core::LogProgress;
-use vsrlog_core::types::{OpNumber, View};
+use vsrlog_format::types::{OpNumber, View};
 
 /// The upper bounds of the buckets, except the infinite one.
 const BUCKET_BOUNDS_US: [u64; 22] = [

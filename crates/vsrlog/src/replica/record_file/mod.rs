@@ -17,9 +17,9 @@ use std::time::{Duration, Instant};
 
 use memmap2::MmapMut;
 use rustix::fs::{FallocateFlags, FsWord, Mode, OFlags};
-use vsrlog_core::RestartRecord;
-use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::{Checksum, ReplicaId, ReplicaSet};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::restart_record::RestartRecord;
+use vsrlog_format::types::{Checksum, ReplicaId, ReplicaSet};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::config::Config;

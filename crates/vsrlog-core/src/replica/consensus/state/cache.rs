@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use crate::entry::{Entry, EntryKind, EntryRange};
-use crate::types::OpNumber;
+use vsrlog_format::entry::{Entry, EntryKind, EntryRange};
+use vsrlog_format::types::OpNumber;
 
 /// Consecutive entries that end at the head of the log.
 #[derive(Clone, Debug, Default)]

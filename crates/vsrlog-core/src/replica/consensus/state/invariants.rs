@@ -1,7 +1,8 @@
 //! The conditions that hold for a [`ConsensusState`] after every step. Checking them takes constant time.
 
+use vsrlog_format::message::RecoveryState;
+
 use super::{ConsensusState, Phase};
-use crate::message::RecoveryState;
 use crate::replica::action::{Actions, stop_inconsistent};
 
 /// Returns an error with both operands and their values unless the comparison holds.
@@ -66,13 +67,14 @@ impl ConsensusState {
 
 #[cfg(test)]
 mod tests {
+    use vsrlog_format::quorum::Membership;
+    use vsrlog_format::storage::StoredState;
+    use vsrlog_format::types::{Epoch, ReplicaId, View};
+
     use super::*;
     use crate::config::ProtocolConfig;
-    use crate::quorum::Membership;
     use crate::replica::action::Action;
     use crate::replica::action::{FatalError, TraceEvent};
-    use crate::storage::StoredState;
-    use crate::types::{Epoch, ReplicaId, View};
 
     /// Returns the actions that remain of `action` after a step that moves from view 2 to `view`.
     fn run_step(view: View, action: Action) -> Vec<Action> {

@@ -7,18 +7,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
+use vsrlog_checkpoint::checkpoint::CheckpointDescriptor;
+use vsrlog_format::entry::{Entry, EntryRange, LogHead};
+use vsrlog_format::history::ViewHistory;
+use vsrlog_format::load::LoadMeter;
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::storage::{DurableState, ReadCommand, ReadOutcome, StoredState};
+use vsrlog_format::storage::{WriteCommand, WriteOperation};
+use vsrlog_format::types::{Epoch, OpNumber, ReplicaId, View};
 
-use crate::checkpoint::CheckpointDescriptor;
 use crate::config::ProtocolConfig;
-use crate::entry::{Entry, EntryRange, LogHead};
-use crate::history::ViewHistory;
-use crate::load::LoadMeter;
-use crate::quorum::Membership;
 use crate::replica::action::{Action, Actions, TraceEvent, stop_inconsistent};
 use crate::replica::consensus::state::cache::EntryCache;
-use crate::storage::{DurableState, ReadCommand, ReadOutcome, StoredState};
-use crate::storage::{WriteCommand, WriteOperation};
-use crate::types::{Epoch, OpNumber, ReplicaId, View};
 
 /// The most messages' worth of entries in one read. The executor prepares a range's later requests while it
 /// applies the earlier ones, and the rate of a transfer to a peer is at most one read per disk latency.

@@ -16,19 +16,20 @@ mod invariants;
 pub(in crate::replica) mod log;
 pub(in crate::replica) mod target;
 
+use vsrlog_checkpoint::checkpoint::CheckpointDescriptor;
+use vsrlog_format::entry::{EntryRange, LogHead};
+use vsrlog_format::history::ViewHistory;
+use vsrlog_format::message::{RecoveryState, Role, StartView};
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::storage::StoredState;
+use vsrlog_format::types::{OpNumber, ReplicaId, View};
+
 use self::log::Log;
 use self::target::TargetLog;
-use crate::checkpoint::CheckpointDescriptor;
 use crate::config::ProtocolConfig;
-use crate::entry::{EntryRange, LogHead};
-use crate::history::ViewHistory;
-use crate::message::{RecoveryState, Role, StartView};
-use crate::quorum::Membership;
 use crate::replica::action::Actions;
 use crate::replica::consensus::normal::{Backup, Primary};
 use crate::replica::consensus::view_change::Voter;
-use crate::storage::StoredState;
-use crate::types::{OpNumber, ReplicaId, View};
 
 /// What a replica does in its current view. Entering a view discards this state.
 #[derive(Clone, Debug)]

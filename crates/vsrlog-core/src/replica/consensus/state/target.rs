@@ -7,13 +7,14 @@
 
 use std::collections::BTreeMap;
 
+use vsrlog_format::entry::{EntryRange, LogHead};
+use vsrlog_format::history::ViewHistory;
+use vsrlog_format::message::Heartbeat;
+use vsrlog_format::types::{Checksum, OpNumber};
+
 use crate::config::ProtocolConfig;
-use crate::entry::{EntryRange, LogHead};
-use crate::history::ViewHistory;
-use crate::message::Heartbeat;
 use crate::replica::action::{Action, Actions, TraceEvent, stop_inconsistent};
 use crate::replica::consensus::state::log::Log;
-use crate::types::{Checksum, OpNumber};
 
 /// Returns the prefix of `entries` that belongs to the log with viewstamps `history`.
 ///

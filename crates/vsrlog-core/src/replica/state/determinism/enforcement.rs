@@ -1,14 +1,15 @@
 //! What a replica does about its verdict: it saves it, stops, or obeys an operator.
 
-use crate::message::{ExecutableState, Heartbeat};
-use crate::operator::{OperatorError, OperatorReply, OperatorResult};
+use vsrlog_format::message::{ExecutableState, Heartbeat};
+use vsrlog_format::operator::{OperatorError, OperatorReply, OperatorResult};
+use vsrlog_format::types::{OpNumber, ReplicaId, ReplicaSet};
+use vsrlog_format::verdict::Verdict;
+
 use crate::replica::WaitReason;
 use crate::replica::action::{Action, Actions, FatalError, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::state::StateManager;
 use crate::replica::state::determinism::Determinism;
-use crate::types::{OpNumber, ReplicaId, ReplicaSet};
-use crate::verdict::Verdict;
 
 impl Determinism {
     /// Returns why this replica refuses requests or reads because of its state.

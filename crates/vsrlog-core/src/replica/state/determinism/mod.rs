@@ -10,7 +10,7 @@
 //!   refuses requests and reads until a majority decides, the participants agree, or an operator keeps one state.
 //!
 //! One [rule] evaluates both kinds of result. Equal states have equal digests, because a snapshot
-//! [states](crate::checkpoint::StateComparison) what in its bytes may vary.
+//! [states](vsrlog_checkpoint::checkpoint::StateComparison) what in its bytes may vary.
 //!
 //! An operator's choice is identified by the op of the kept checkpoint. A replica that hears of a later choice
 //! than its own is *superseded*: it refuses clients until it has the checkpoint of a peer with that choice.
@@ -25,15 +25,16 @@ mod unsaved_checkpoint;
 
 use std::collections::VecDeque;
 
+use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, ChunkId};
+use vsrlog_format::message::{Heartbeat, ReplyMark, StateOrigin};
+use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
+use vsrlog_format::storage::StoredState;
+use vsrlog_format::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
+use vsrlog_format::verdict::{Dispute, Divergence, Verdict, VerdictRecord};
+
 use self::reports::{MAX_COMPARED_OPS, Report, ReportSet, Reports, Source};
 use self::rule::Agreement;
-use crate::checkpoint::{CheckpointDescriptor, ChunkId};
 use crate::config::ProtocolConfig;
-use crate::message::{Heartbeat, ReplyMark, StateOrigin};
-use crate::quorum::{MAX_REPLICA_COUNT, Membership};
-use crate::storage::StoredState;
-use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
-use crate::verdict::{Dispute, Divergence, Verdict, VerdictRecord};
 
 /// The comparison of one replica's results with those of its peers.
 #[derive(Clone, Debug, Default)]
@@ -58,7 +59,7 @@ pub(in crate::replica) struct Determinism {
     boot_manifest: ChunkId,
     /// The op of the last checkpoint that was copied from a peer, or else the stored shared op.
     copied_op: OpNumber,
-    /// See [`DurableState::shared_op`](crate::storage::DurableState).
+    /// See [`DurableState::shared_op`](vsrlog_format::storage::DurableState).
     saved_shared_op: OpNumber,
     /// See [`VerdictRecord::find_confirmed_op`]. Fixed logic cannot diverge, so it saves that write.
     confirmed_op: Option<OpNumber>,

@@ -13,9 +13,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::checkpoint::ChunkId;
-use crate::quorum::{MAX_REPLICA_COUNT, Membership};
-use crate::types::{OpNumber, ReplicaId, ReplicaSet};
+use vsrlog_checkpoint::checkpoint::ChunkId;
+use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
+use vsrlog_format::types::{OpNumber, ReplicaId, ReplicaSet};
 
 /// The number of recent ops for which reports are kept.
 pub(super) const MAX_COMPARED_OPS: usize = 64;

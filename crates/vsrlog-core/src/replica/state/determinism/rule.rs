@@ -1,10 +1,11 @@
 //! The rule that turns the reported results for one op into a verdict, be they replies or checkpoints.
 
+use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
+use vsrlog_format::types::{OpNumber, ReplicaId};
+use vsrlog_format::verdict::{Dispute, Divergence, Verdict};
+
 use super::Determinism;
 use super::reports::{ReportSet, Source};
-use crate::quorum::{MAX_REPLICA_COUNT, Membership};
-use crate::types::{OpNumber, ReplicaId};
-use crate::verdict::{Dispute, Divergence, Verdict};
 
 /// What is known of either replies or checkpoints.
 #[derive(Clone, Copy, Debug, Default)]

@@ -5,14 +5,15 @@
 
 use std::time::Duration;
 
+use vsrlog_format::message::Heartbeat;
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::types::{Instant, OpNumber};
+
 use super::Determinism;
 use super::reports::{Report, Source};
-use crate::message::Heartbeat;
-use crate::quorum::Membership;
 use crate::replica::context::StepContext;
 use crate::replica::state::StateManager;
 use crate::replica::state::replay_check::can_capture_state;
-use crate::types::{Instant, OpNumber};
 
 impl Determinism {
     /// Outvotes this replica if it would be outvoted for a saved checkpoint at `op` with `digest`.

@@ -1,0 +1,193 @@
+//! What the replica and the executor tell each other.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use vsrlog_checkpoint::checkpoint::{
+    CheckpointDescriptor, CheckpointError, CheckpointJob, ChunkId, Manifest,
+};
+use vsrlog_checkpoint::history_store::HistoryRoot;
+use vsrlog_format::entry::{Body, Entry, EntryRange};
+use vsrlog_format::message::{Message, ReplyMark};
+use vsrlog_format::op_gaps::OpGaps;
+use vsrlog_format::quorum::Membership;
+use vsrlog_format::session::SessionSummary;
+use vsrlog_format::types::{
+    Checksum, ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, Timestamp, View,
+};
+
+use super::{DeferredPrefetch, DeferredRead};
+use crate::state_machine::RequestSelector;
+use crate::timer::PendingTimer;
+
+/// A chunk that a request needs, and that [`ExecutorCommand::Validate`] could not read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FailedRead {
+    /// The checksum of the request's body.
+    pub request: Checksum,
+    /// The unavailable chunk.
+    pub chunk: ChunkId,
+    /// The value of [`ChunkStore::is_lost`](vsrlog_checkpoint::checkpoint::ChunkStore::is_lost) for `chunk`.
+    pub is_lost: bool,
+}
+
+/// A request that a client has sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Retry {
+    /// The sender.
+    pub client: ClientAddress,
+    /// The session that it has named.
+    pub session: SessionId,
+    /// The position in the session.
+    pub number: RequestNumber,
+}
+
+/// The messages of one command that the executor has not sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WithheldOutput {
+    /// The mark before the command, and that after each entry which it has applied.
+    pub marks: Vec<ReplyMark>,
+    /// The replies and the answers.
+    pub messages: Vec<(ConnectionId, Message)>,
+}
+
+impl WithheldOutput {
+    /// Returns the last op whose replies are included.
+    pub fn get_last_op(&self) -> OpNumber {
+        self.marks.last().expect("an output has the mark before its command").op
+    }
+
+    /// Returns the reply checksum as of `op`.
+    pub fn find_mark(&self, op: OpNumber) -> Option<ReplyMark> {
+        let index = self.marks.binary_search_by_key(&op, |mark| mark.op).ok()?;
+        Some(self.marks[index])
+    }
+
+    /// Returns the estimated size of the messages in bytes.
+    pub fn compute_size(&self) -> usize {
+        self.messages.iter().map(|(_, message)| message.estimate_size()).sum()
+    }
+}
+
+/// An instruction from the replica.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields are described with their variants")]
+pub enum ExecutorCommand {
+    /// Applies the next committed entries.
+    Apply(EntryRange),
+    /// Reports the session table to the new primary of `view`.
+    LoadSessions { view: View },
+    /// Sends the replies to these ops of the next `Apply`, in ascending order, to those of the clients that
+    /// own their sessions.
+    RouteReplies(Vec<(OpNumber, ClientAddress)>),
+    /// Repeats the replies to those requests that have been applied, and whose clients own their sessions.
+    RepeatReplies(Vec<Retry>),
+    /// Validates requests that the primary has not admitted yet. Overtakes blocked commands. The results
+    /// hold for entries with `timestamp` or a later one. No job is started for the `prefetched` bodies.
+    Validate {
+        version: u32,
+        timestamp: Timestamp,
+        bodies: Vec<Body>,
+        prefetched: BTreeSet<Checksum>,
+    },
+    /// Loads the stored data of the requests in this body of a `PrefetchQuery`. Overtakes blocked commands.
+    Prefetch(Body),
+    /// Validates the `requests` of a `ValidationQuery`. Overtakes blocked commands.
+    ValidateForPrimary { version: u32, requests: Body },
+    /// Prepares a request that is in the log, ahead of its `Apply`.
+    Prepare(Entry),
+    /// Answers `query` from the current state.
+    Read { connection: ConnectionId, read_id: u64, query: Bytes },
+    /// Captures the state, whose last entry is a `Checkpoint`.
+    Capture { job_id: u64 },
+    /// Reads chunks from the captured checkpoint, which is now written. Overtakes blocked commands.
+    FinishCheckpoint(Arc<Manifest>),
+    /// Replaces the state with a checkpoint, and cancels the blocked commands.
+    Restore(CheckpointDescriptor),
+    /// Selects whether messages to clients become [`ExecutorEvent::OutputWithheld`]. Overtakes blocked commands.
+    WithholdOutput(bool),
+    /// Retries the blocked command.
+    Resume,
+    /// Shows that the executor's thread is not stuck. Overtakes blocked commands.
+    Probe,
+}
+
+/// A report to the replica.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields are described with their variants")]
+pub enum ExecutorEvent {
+    /// Every entry up to `latest.op` is applied. `periodic` is the last of the marks that all
+    /// replicas take at the same ops.
+    Applied { latest: ReplyMark, periodic: ReplyMark },
+    /// The `ViewStart` entry at the mark's op has discarded its checksum, which is not zero.
+    ReplyChecksumReset(ReplyMark),
+    /// The answer to [`ExecutorCommand::LoadSessions`], with the state machine's active `version`.
+    SessionsLoaded { view: View, version: u32, sessions: Vec<SessionSummary> },
+    /// The answer to [`ExecutorCommand::Validate`]: whether each request is valid in `version`. A request
+    /// whose stored data could not be read is in `failed_reads` instead of `results`, and one whose data a job
+    /// loads is in `prefetch_query`.
+    Validated {
+        version: u32,
+        timestamp: Timestamp,
+        results: BTreeMap<Checksum, bool>,
+        failed_reads: Vec<FailedRead>,
+        prefetch_query: Option<Body>,
+    },
+    /// The jobs for an [`ExecutorCommand::Prefetch`], or for the `prefetch_query` of a `Validated`, have ended.
+    Prefetched { query_checksum: Checksum },
+    /// The answer to [`ExecutorCommand::ValidateForPrimary`], with the body of the `ValidationResult`.
+    ValidatedForPrimary { query_checksum: Checksum, results: Body },
+    /// The state machine has returned another selector for a finished or restored checkpoint.
+    RequestSelectorChanged(Option<RequestSelector>),
+    /// Precedes `SessionsLoaded` if a restart would read data without field names, which a checkpoint replaces.
+    FirstFormatFound,
+    /// The sessions are loaded after a request that frees space, and no capture has followed that request.
+    UncapturedDeletionFound,
+    /// [`StateMachine::get_last_required_op`](crate::state_machine::StateMachine::get_last_required_op) has
+    /// a new value. Before the first such event, it counts as 0.
+    LastRequiredOpChanged(OpNumber),
+    /// A [`ExecutorCommand::Read`] of `query_bytes` from `connection` was answered.
+    ReadAnswered { connection: ConnectionId, query_bytes: usize },
+    /// Precedes an `Applied` whose state has another earliest deadline. It counts as `None` after `RestoreBegan`.
+    PendingTimerChanged(Option<PendingTimer>),
+    /// A `SessionTick` entry was applied.
+    SessionTickApplied,
+    /// A [`ExecutorCommand::RepeatReplies`] of `retry_count` requests has `answered` these.
+    RepliesRepeated { retry_count: usize, answered: Vec<Retry> },
+    /// Follows a command that has applied entries or has messages for clients, if those are withheld.
+    OutputWithheld(WithheldOutput),
+    /// The answer to [`ExecutorCommand::Probe`].
+    ProbeAnswered,
+    /// A [`ExecutorCommand::Restore`] arrived. Later events refer to the restored state.
+    RestoreBegan,
+    /// A `Reconfigure` entry with this membership was applied, or a checkpoint after it restored.
+    MembershipApplied(Membership),
+    /// The checkpoint that is being restored has these gaps.
+    OpGapsLoaded(OpGaps),
+    /// A checkpoint was finished or restored, and the chunks of earlier ones are no longer read.
+    /// It has `history`, and other chunks of `chunk_bytes`. Replicas compare its `digest`.
+    CheckpointAdopted { history: Arc<HistoryRoot>, chunk_bytes: u64, digest: u64 },
+    /// A command failed. It and all later ones wait for [`ExecutorCommand::Resume`].
+    Blocked(CheckpointError),
+    /// An entry or a checkpoint has valid checksums, but no correct replica writes it. It was not applied,
+    /// and the replica stops with this message.
+    Inconsistent(String),
+    /// The validator refuses the committed request at `op`, so nothing more is applied.
+    IncompatibleRequest { op: OpNumber, cause: String },
+}
+
+/// A result of a command.
+#[derive(Debug)]
+pub enum ExecutorOutput {
+    /// Send this message to a client.
+    SendToClient(ConnectionId, Message),
+    /// Pass this job to the [`Checkpointer`](vsrlog_checkpoint::checkpoint::Checkpointer).
+    WriteCheckpoint(CheckpointJob),
+    /// Call [`DeferredRead::run_job`] on another thread.
+    RunRead(DeferredRead),
+    /// Call [`DeferredPrefetch::run_jobs`] on another thread.
+    RunPrefetch(DeferredPrefetch),
+    /// Pass this event to `Replica::handle_executor_event`.
+    Event(ExecutorEvent),
+}
