@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use vsrlog_checkpoint::history_store::TieredStore;
 use vsrlog_core::FatalError;
-use vsrlog_core::history_store::TieredStore;
-use vsrlog_core::state_machine::StateMachine;
-use vsrlog_core::storage::StoredState;
+use vsrlog_executor::state_machine::StateMachine;
+use vsrlog_format::storage::StoredState;
 use vsrlog_storage::{
     Disk, FileDisk, LogReader, LogWriter, ReplicaIdentity, Scrubber, SegmentPreparer, Storage,
     StorageOptions,

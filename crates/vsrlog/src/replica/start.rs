@@ -3,11 +3,11 @@
 
 use std::sync::Arc;
 
-use vsrlog_core::memory::MemoryEstimator;
-use vsrlog_core::state_machine::StateMachine;
-use vsrlog_core::storage::{ExecutableRecord, StoredState};
-use vsrlog_core::types::{BootId, ReplicaId, StateMachineName};
 use vsrlog_core::{FatalError, ProtocolConfig};
+use vsrlog_executor::state_machine::StateMachine;
+use vsrlog_format::memory::MemoryEstimator;
+use vsrlog_format::storage::{ExecutableRecord, StoredState};
+use vsrlog_format::types::{BootId, ReplicaId, StateMachineName};
 use vsrlog_transport::{
     Credentials, PeerLoop, ReplicaEvent, ReplicaKeys, ReplicaTransport, ReplicaTransportConfig,
 };
@@ -218,9 +218,11 @@ impl<'a> StartContext<'a> {
         let mut clock = Clock::new();
         let mut core = vsrlog_core::Replica::new(core_options, stored_state, clock.read_both());
         // A heartbeat or a state transfer can precede the executor's first report.
-        core.handle_executor_event(vsrlog_core::executor::ExecutorEvent::LastRequiredOpChanged(
-            state_machine.get_last_required_op(),
-        ));
+        core.handle_executor_event(
+            vsrlog_executor::executor::ExecutorEvent::LastRequiredOpChanged(
+                state_machine.get_last_required_op(),
+            ),
+        );
         Core { replica: core, clock, record_file, replayed_ops, stored_commit }
     }
 }

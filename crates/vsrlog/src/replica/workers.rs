@@ -4,11 +4,11 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 
 use crossbeam_channel::bounded;
-use vsrlog_core::ExecutorCommand;
-use vsrlog_core::checkpoint::ChunkCommand;
-use vsrlog_core::history_store::{HistoryWorkerId, TieredStore};
-use vsrlog_core::state_machine::StateMachine;
-use vsrlog_core::storage::{ReadCommand, WriteCommand};
+use vsrlog_checkpoint::checkpoint::ChunkCommand;
+use vsrlog_checkpoint::history_store::{HistoryWorkerId, TieredStore};
+use vsrlog_executor::ExecutorCommand;
+use vsrlog_executor::state_machine::StateMachine;
+use vsrlog_format::storage::{ReadCommand, WriteCommand};
 use vsrlog_storage::{LogReader, LogWriter};
 use vsrlog_transport::{PeerLoop, ReplicaTransport, ThreadClass};
 
