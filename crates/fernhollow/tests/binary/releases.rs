@@ -12,7 +12,7 @@ use vsrlog_harness::SmallFileSystem;
 
 use crate::disk_format::parse_lines;
 use crate::fixture::{TestCluster, expect_error, expect_success, wait_until};
-use crate::release_fixture::{EARLY_RELEASE_COUNT, Layout, extract_releases};
+use crate::release_fixture::{EARLY_RELEASE_COUNT, Layout, extract_both_layouts, extract_releases};
 
 /// Returns the transfer of an exported `line`, and the result of its repetition.
 fn parse_transfer(line: &Value) -> (Transfer, TransferResult) {
@@ -82,8 +82,7 @@ fn assert_fields(text: &str, expected_text: &str) {
 
 #[test]
 fn payments_open_with_their_holds_references_controls_and_imports() {
-    let layouts = [Layout::Killed, Layout::Stopped].into_iter();
-    for mut cluster in layouts.flat_map(|layout| extract_releases("payments", layout)) {
+    for mut cluster in extract_both_layouts("payments") {
         let [transfers, accounts, holds] = ["transfers.jsonl", "accounts.jsonl", "holds.jsonl"]
             .map(|name| cluster.read_expected_output(name));
         let (transfer_lines, hold_lines) = (parse_lines(&transfers), parse_lines(&holds));
@@ -123,6 +122,75 @@ fn payments_open_with_their_holds_references_controls_and_imports() {
             (&account["credits"], &account["credits_pending"]),
             (&"105".into(), &"0".into())
         );
+    }
+}
+
+#[test]
+fn overdrafts_keep_their_results_and_imports_pay_each_row_once() {
+    // The sum of the amounts of each `interrupted-N.csv`.
+    const INTERRUPTED_SUM: u64 = 400 * 401 / 2;
+    for cluster in extract_both_layouts("imports") {
+        let [transfers, accounts] =
+            ["transfers.jsonl", "accounts.jsonl"].map(|name| cluster.read_expected_output(name));
+        let export = format!("export --json --from-op {}", parse_lines(&transfers)[0]["op"]);
+        cluster.check_directories_and_backup(|cluster| {
+            assert_fields(&cluster.run_client(&export), &transfers);
+            assert_fields(&cluster.run_client("export-accounts --json"), &accounts);
+        });
+
+        let _processes = cluster.start_replicas();
+        let get_credits = |account_id: u64| -> u64 {
+            let lines = parse_lines(&cluster.run_client(&format!("balance --json {account_id}")));
+            lines[0]["credits"].as_str().unwrap().parse().unwrap()
+        };
+        let repeat_import = |kind: &str, name: String| {
+            let mut command = cluster.build_client_command(&format!("import {kind} --name {name}"));
+            command.arg(cluster.get_directory().join(format!("{name}.csv"))).output().unwrap()
+        };
+        for round in 0..4 {
+            // The stopped layout has deleted the history of round 0, so its imports may fail.
+            let has_history = round > 0 || cluster.config.archive.is_some();
+            let account_id = 10 * round + 2;
+            let balance_command = format!("balance {account_id} {}", account_id + 1);
+            let balances = cluster.run_client(&balance_command);
+            let paid_sum = get_credits(account_id + 2);
+            assert!((1..INTERRUPTED_SUM).contains(&paid_sum), "round {round} paid {paid_sum}");
+            for _ in 0..2 {
+                let outputs = [
+                    repeat_import("balances --against 1", format!("balances-{round}")),
+                    repeat_import("transfers", format!("finished-{round}")),
+                    repeat_import("transfers", format!("interrupted-{round}")),
+                ];
+                for output in &outputs {
+                    assert!(output.status.success() || !has_history, "{output:?}");
+                }
+                let sum = get_credits(account_id + 2);
+                let is_refused = !outputs[2].status.success() && sum == paid_sum;
+                assert!(sum == INTERRUPTED_SUM || is_refused, "round {round} has paid {sum}");
+                assert_eq!(cluster.run_client(&balance_command), balances, "round {round}");
+            }
+        }
+    }
+}
+
+#[test]
+fn stored_positions_of_a_restored_ledger_stay_valid_and_lost_ones_are_refused() {
+    for cluster in extract_both_layouts("restored_ledger") {
+        let transfers = cluster.read_expected_output("transfers.jsonl");
+        let text_lines = Vec::from_iter(transfers.lines());
+        let (lines, lost_lines) =
+            (parse_lines(&transfers), parse_lines(&cluster.read_expected_output("lost.jsonl")));
+        let format_command =
+            |line: &Value| format!("export --from-op {}.{}", line["op"], line["item_index"]);
+        cluster.check_directories_and_backup(|cluster| {
+            for index in [0, 2, 3, 4, lines.len() - 1] {
+                let output = cluster.run_client(&format_command(&lines[index]));
+                assert_fields(&output, &text_lines[index..].join("\n"));
+            }
+            for line in [&lost_lines[0], lost_lines.last().unwrap()] {
+                expect_error(&mut cluster.build_client_command(&format_command(line)), "restore");
+            }
+        });
     }
 }
 

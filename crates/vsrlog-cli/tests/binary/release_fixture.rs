@@ -9,7 +9,7 @@ use vsrlog::{ArchiveConfig, read_log};
 use crate::fixture::{TestCluster, create_command, expect_success, wait_until};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
-const RELEASES: [&str; 3] = ["a31b98e", "da86d9a9", "e037aad9"];
+const RELEASES: [&str; 4] = ["a31b98e", "da86d9a9", "e037aad9", "0230f188"];
 
 /// The number of releases before 0.2.0, which have an earlier disk format and no index of statements.
 pub(crate) const EARLY_RELEASE_COUNT: usize = 2;
@@ -33,9 +33,17 @@ pub(crate) fn extract_releases(
     };
     let name = format!("{workload}-{suffix}.tar.xz");
     let paths = RELEASES.map(|release| Path::new(FIXTURE_DIRECTORY).join(release).join(&name));
-    let first_index =
-        if ["fenced_log", "job_queue", "payments"].contains(&workload) { 2 } else { 0 };
+    let first_index = match workload {
+        "imports" | "restored_ledger" | "restored_log" => 3,
+        "fenced_log" | "job_queue" | "payments" => 2,
+        _ => 0,
+    };
     paths.into_iter().skip(first_index).map(move |path| extract_cluster(&path, replica_count))
+}
+
+/// Returns the clusters of [`extract_releases`] in both layouts.
+pub(crate) fn extract_both_layouts(workload: &str) -> impl Iterator<Item = TestCluster> {
+    extract_releases(workload, Layout::Killed).chain(extract_releases(workload, Layout::Stopped))
 }
 
 fn extract_cluster(path: &Path, replica_count: usize) -> TestCluster {

@@ -21,7 +21,7 @@ use crate::fixture::{
     wait_until,
 };
 use crate::job_queue::{JobQueue, Reply, Request};
-use crate::release_fixture::{EARLY_RELEASE_COUNT, Layout, extract_releases};
+use crate::release_fixture::{EARLY_RELEASE_COUNT, Layout, extract_both_layouts, extract_releases};
 
 fn parse_records(text: &str) -> Vec<Value> {
     text.lines().map(|line| line.parse().unwrap()).collect()
@@ -60,8 +60,7 @@ fn stopped_plain_log_opens_with_its_trim_and_backup() {
 
 #[test]
 fn fenced_log_opens_with_its_fence_offsets_and_conditional_appends() {
-    let layouts = [Layout::Killed, Layout::Stopped].into_iter();
-    for mut cluster in layouts.flat_map(|layout| extract_releases("fenced_log", layout)) {
+    for mut cluster in extract_both_layouts("fenced_log") {
         let records = parse_records(&cluster.read_expected_output("records.jsonl"));
         let offsets = cluster.read_expected_output("offsets.txt");
         let check_log = |cluster: &TestCluster| {
@@ -75,6 +74,25 @@ fn fenced_log_opens_with_its_fence_offsets_and_conditional_appends() {
         check_log(&cluster);
         cluster.run_client("append --fence next-writer");
         assert!(cluster.run_client("tail").ends_with("last-of-writer\nnext-writer\n"));
+    }
+}
+
+#[test]
+fn stored_positions_of_a_restored_log_stay_valid_and_lost_ones_are_refused() {
+    for cluster in extract_both_layouts("restored_log") {
+        let [records, lost_records] = ["records.jsonl", "lost.jsonl"]
+            .map(|name| parse_records(&cluster.read_expected_output(name)));
+        let format_command =
+            |record: &Value| format!("tail --json --from {}.{}", record["op"], record["index"]);
+        cluster.check_directories_and_backup(|cluster| {
+            for index in [0, 1, 4, 5, records.len() - 1] {
+                let output = cluster.run_client(&format_command(&records[index]));
+                assert_eq!(parse_records(&output), records[index..], "record {index}");
+            }
+            for record in [&lost_records[0], lost_records.last().unwrap()] {
+                expect_error(&mut cluster.build_client_command(&format_command(record)), "restore");
+            }
+        });
     }
 }
 
