@@ -3,10 +3,10 @@
 //! archive delays a repair.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use tokio::sync::mpsc::UnboundedReceiver;
 use vsrlog_checkpoint::checkpoint::{
     CheckpointJob, Checkpointer, ChunkCommand, ChunkStore, ChunkWorker,
 };
@@ -18,9 +18,10 @@ use vsrlog_transport::{PoolOptions, ThreadClass};
 
 use super::ReplicaError;
 use super::chunks::Pacer;
-use super::lifecycle::{Lifecycle, TaskPool, ThreadGroup, describe_panic};
+use super::lifecycle::{Lifecycle, describe_panic};
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
+use super::task_group::{TaskGroup, TaskPool};
 
 /// No request waits for a worker, so a start of its thread costs no latency.
 const HISTORY_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,14 +32,16 @@ pub(super) enum CheckpointerCommand {
     Finish { job_id: u64, must_rewrite: bool },
 }
 
-pub(super) fn run_checkpointer(
+pub(super) async fn run_checkpointer(
     lifecycle: &Lifecycle,
-    commands: &Receiver<CheckpointerCommand>,
+    mut commands: UnboundedReceiver<CheckpointerCommand>,
     protocol: &ProtocolRunner,
 ) -> Result<(), ReplicaError> {
     let mut checkpointer = Checkpointer::default();
     let mut op = OpNumber(0);
-    for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
+    while let Some(command) = commands.recv().await
+        && !lifecycle.is_stopping()
+    {
         let event = catch_unwind(AssertUnwindSafe(|| match command {
             CheckpointerCommand::Write(job) => {
                 op = job.get_op();
@@ -62,15 +65,17 @@ pub(super) fn run_checkpointer(
 }
 
 /// The core bounds the queue, and its windows keep the wait behind paced commands short.
-pub(super) fn run_chunk_worker(
+pub(super) async fn run_chunk_worker(
     lifecycle: &Lifecycle,
     store: &Arc<TieredStore>,
     mut pacer: Pacer,
-    commands: &Receiver<ChunkCommand>,
+    mut commands: UnboundedReceiver<ChunkCommand>,
     protocol: &ProtocolRunner,
 ) {
     let mut worker = ChunkWorker::new(Arc::clone(store) as _, Arc::clone(store));
-    for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
+    while let Some(command) = commands.recv().await
+        && !lifecycle.is_stopping()
+    {
         match &command {
             ChunkCommand::Serve { id, .. } if id.is_block_range() || store.contains_chunk(*id) => {
                 pacer.wait_for_budget(lifecycle, id.size as usize);
@@ -92,7 +97,7 @@ pub(super) struct HistoryRunner {
 impl HistoryRunner {
     pub(super) fn new(
         worker_id: HistoryWorkerId,
-        threads: &mut ThreadGroup,
+        threads: &mut TaskGroup,
         store: &Arc<TieredStore>,
         pacer: Pacer,
         protocol: &Arc<ProtocolRunner>,

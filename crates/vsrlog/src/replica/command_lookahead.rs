@@ -4,8 +4,8 @@
 //! threads would otherwise receive each request just before it needs the result.
 
 use std::collections::VecDeque;
-use std::sync::mpsc::Receiver;
 
+use tokio::sync::mpsc::UnboundedReceiver;
 use vsrlog_executor::ExecutorCommand;
 use vsrlog_format::entry::{Entry, EntryKind};
 
@@ -28,7 +28,7 @@ impl CommandLookahead {
     /// Buffers the waiting commands of `receiver`, and passes their large requests to `prepare_entry` in order.
     pub(super) fn buffer_commands(
         &mut self,
-        receiver: &Receiver<ExecutorCommand>,
+        receiver: &mut UnboundedReceiver<ExecutorCommand>,
         mut prepare_entry: impl FnMut(&Entry),
     ) {
         while self.commands.len() < MAX_COMMAND_COUNT
@@ -55,7 +55,7 @@ impl CommandLookahead {
     /// Returns the next command, from the buffer or else from `receiver`, without waiting.
     pub(super) fn take_command(
         &mut self,
-        receiver: &Receiver<ExecutorCommand>,
+        receiver: &mut UnboundedReceiver<ExecutorCommand>,
     ) -> Option<ExecutorCommand> {
         let Some((command, request_bytes)) = self.commands.pop_front() else {
             return receiver.try_recv().ok();

@@ -4,9 +4,9 @@
 //! restore. So that reads do not starve while commits leave no time, they earn a share of the time that
 //! those take. A commit waits for that credit and for one more read at most.
 
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use tokio::sync::mpsc::UnboundedReceiver;
 use vsrlog_executor::ExecutorCommand;
 use vsrlog_format::entry::Entry;
 use vsrlog_format::types::ConnectionId;
@@ -14,6 +14,7 @@ use vsrlog_transport::PollingWindow;
 
 use super::command_lookahead::CommandLookahead;
 use super::read_queue::ReadQueue;
+use crate::runtime::timeout_at;
 
 /// Reads may run ahead of other commands for the time of those, divided by this.
 const READ_SHARE_DIVISOR: u32 = 8;
@@ -28,8 +29,8 @@ pub(super) struct Task {
     pub(super) start_time: Instant,
 }
 
-pub(super) struct CommandQueue<'a> {
-    commands: &'a Receiver<ExecutorCommand>,
+pub(super) struct CommandQueue {
+    commands: UnboundedReceiver<ExecutorCommand>,
     lookahead: CommandLookahead,
     /// The first command that is no read.
     next_command: Option<ExecutorCommand>,
@@ -39,8 +40,8 @@ pub(super) struct CommandQueue<'a> {
     running_task: Option<(Instant, Option<ConnectionId>)>,
 }
 
-impl<'a> CommandQueue<'a> {
-    pub(super) fn new(commands: &'a Receiver<ExecutorCommand>) -> Self {
+impl CommandQueue {
+    pub(super) fn new(commands: UnboundedReceiver<ExecutorCommand>) -> Self {
         let (lookahead, reads) = Default::default();
         Self {
             commands,
@@ -53,7 +54,7 @@ impl<'a> CommandQueue<'a> {
     }
 
     /// Ends the last task, and waits for the next. Returns `None` when the channel is closed.
-    pub(super) fn wait_for_task(
+    pub(super) async fn wait_for_task(
         &mut self,
         polling_window: &PollingWindow,
         can_respond: impl Fn(ConnectionId) -> bool,
@@ -66,28 +67,27 @@ impl<'a> CommandQueue<'a> {
                 return Some(task);
             }
             let command = match self.reads.get_deadline(now) {
-                Some(deadline) => self.commands.recv_timeout(deadline - now),
-                None => polling_window
-                    .poll_work(|| self.commands.try_recv().ok())
-                    .map_or_else(|| self.commands.recv().map_err(RecvTimeoutError::from), Ok),
+                Some(deadline) => timeout_at(deadline, self.commands.recv()).await,
+                None => match polling_window.poll_work(|| self.commands.try_recv().ok()) {
+                    None => Some(self.commands.recv().await),
+                    command => Some(command),
+                },
             };
             now = Instant::now();
-            match command {
-                Ok(command) => self.push_command(now, command),
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return None,
+            if let Some(command) = command {
+                self.push_command(now, command?);
             }
         }
     }
 
     /// Passes the large requests of waiting commands to `prepare_entry`, each at most once.
     pub(super) fn prepare_waiting_requests(&mut self, prepare_entry: impl FnMut(&Entry)) {
-        self.lookahead.buffer_commands(self.commands, prepare_entry);
+        self.lookahead.buffer_commands(&mut self.commands, prepare_entry);
     }
 
     fn receive_commands(&mut self, now: Instant) {
         while self.next_command.is_none()
-            && let Some(command) = self.lookahead.take_command(self.commands)
+            && let Some(command) = self.lookahead.take_command(&mut self.commands)
         {
             self.push_command(now, command);
         }
@@ -151,17 +151,16 @@ impl<'a> CommandQueue<'a> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc::channel;
-
+    use tokio::sync::mpsc::unbounded_channel;
     use vsrlog_checkpoint::checkpoint::CheckpointDescriptor;
 
     use super::*;
 
     /// Runs `commands`, each of which takes 1 ms, and returns a letter for each task.
     fn list_tasks(commands: impl IntoIterator<Item = ExecutorCommand>) -> String {
-        let (sender, receiver) = channel();
+        let (sender, receiver) = unbounded_channel();
         commands.into_iter().for_each(|command| sender.send(command).unwrap());
-        let (mut queue, mut now) = (CommandQueue::new(&receiver), Instant::now());
+        let (mut queue, mut now) = (CommandQueue::new(receiver), Instant::now());
         let run_task = || {
             queue.receive_commands(now);
             let Task { command, is_expired, .. } = queue.start_task(now, |_| true)?;

@@ -10,6 +10,7 @@ use vsrlog_storage::StorageError;
 use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
 use crate::config::ConfigError;
+use crate::runtime::SpawnError;
 
 /// Why a replica did not start, or has stopped.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -89,6 +90,12 @@ pub enum ReplicaError {
     /// `thread` panicked with `message`, outside the state machine.
     #[error("thread {thread} panicked: {message}")]
     ThreadPanic { thread: String, message: String },
+}
+
+impl From<SpawnError> for ReplicaError {
+    fn from(SpawnError { thread, cause }: SpawnError) -> Self {
+        Self::ThreadSpawn { thread, cause: Arc::new(cause) }
+    }
 }
 
 fn describe_storage_error(data_directory: &Path, cause: &StorageError) -> String {

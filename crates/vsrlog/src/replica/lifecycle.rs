@@ -1,25 +1,26 @@
-//! Starting and stopping a replica's threads.
+//! The state that a replica's tasks share about its stop.
 //!
-//! A replica is fail-stop: the first error or panic in any thread stops all of them, and becomes
+//! A replica is fail-stop: the first error or panic in any task stops all of them, and becomes
 //! the result of [`Replica::wait`](super::Replica::wait). The host process keeps running.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
-use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 pub(crate) use vsrlog_executor::state_machine::describe_panic;
 use vsrlog_format::restart_record::DiskEvidence;
 use vsrlog_format::types::ReplicaId;
 use vsrlog_storage::StorageError;
-use vsrlog_transport::{ConnectionError, PoolOptions, ReplicaEvent, ThreadClass, ThreadPool};
+use vsrlog_transport::{ConnectionError, ReplicaEvent};
 
 use super::ReplicaError;
 use super::metrics::Latencies;
+use crate::runtime::{LoopWaker, timeout_at};
 
 pub(super) struct Lifecycle {
     pub(super) replica: ReplicaId,
@@ -36,6 +37,9 @@ pub(super) struct Lifecycle {
     /// Never sent on. Dropping it wakes every sleeping thread.
     stop_sender: Mutex<Option<Sender<()>>>,
     stop_receiver: Receiver<()>,
+    /// Wakes the tasks that wait for their next poll.
+    poll_signal: Notify,
+    protocol_waker: OnceLock<LoopWaker>,
     /// What the writer syncs last. It is set before the stop is requested.
     shutdown_marker: OnceLock<DiskEvidence>,
     first_error: OnceLock<ReplicaError>,
@@ -57,6 +61,8 @@ impl Lifecycle {
             name_conflict: OnceLock::new(),
             stop_sender: Mutex::new(Some(stop_sender)),
             stop_receiver,
+            poll_signal: Notify::new(),
+            protocol_waker: OnceLock::new(),
             shutdown_marker: OnceLock::new(),
             first_error: OnceLock::new(),
             stopped_signal: OnceLock::new(),
@@ -101,8 +107,14 @@ impl Lifecycle {
         }
     }
 
+    /// Makes a later request to stop or to shut down wake the protocol.
+    pub(super) fn set_protocol_waker(&self, waker: LoopWaker) {
+        let _ = self.protocol_waker.set(waker);
+    }
+
     pub(super) fn request_shutdown(&self) {
         self.is_shutting_down.store(true, Ordering::Relaxed);
+        self.protocol_waker.get().inspect(|waker| waker.wake_task());
     }
 
     pub(super) fn is_shutting_down(&self) -> bool {
@@ -120,6 +132,8 @@ impl Lifecycle {
     pub(super) fn request_stop(&self) {
         self.is_stopping.store(true, Ordering::Release);
         self.stop_sender.lock().unwrap_or_else(PoisonError::into_inner).take();
+        self.poll_signal.notify_waiters();
+        self.protocol_waker.get().inspect(|waker| waker.wake_task());
     }
 
     pub(super) fn is_stopping(&self) -> bool {
@@ -136,7 +150,16 @@ impl Lifecycle {
         self.stop_receiver.recv_timeout(duration).is_err_and(|error| error.is_timeout())
     }
 
-    /// Announces that the threads have ended, and that the port and the directory are free.
+    /// Like [`Self::sleep_while_running`], for a task that polls every `interval`. It holds no thread.
+    pub(super) async fn wait_for_poll(&self, interval: Duration) -> bool {
+        let signal = self.poll_signal.notified();
+        if !self.is_stopping() {
+            timeout_at(Instant::now() + interval, signal).await;
+        }
+        !self.is_stopping()
+    }
+
+    /// Announces that the tasks have ended, and that the port and the directory are free.
     pub(super) fn mark_stopped(&self) {
         let _ = self.stopped_signal.set(());
         let _ = self.async_stopped_signal.set(());
@@ -173,126 +196,16 @@ impl Lifecycle {
         tracing::error!(replica = self.replica.0, "the replica stops: {error}");
     }
 
-    /// Calls `run`, and stops the replica if it fails or panics.
-    fn run_guarded(&self, run: impl FnOnce(&Self) -> Result<(), ReplicaError>) {
+    /// Calls `run`. If that fails or panics, it stops the replica and returns `None`.
+    pub(super) fn run_guarded<T>(
+        &self,
+        run: impl FnOnce(&Self) -> Result<T, ReplicaError>,
+    ) -> Option<T> {
         let result = catch_unwind(AssertUnwindSafe(|| run(self))).unwrap_or_else(|panic| {
             let thread = thread::current().name().unwrap_or_default().to_owned();
             Err(ReplicaError::ThreadPanic { thread, message: describe_panic(&*panic) })
         });
-        if let Err(error) = result {
-            self.record_error(error);
-        }
-    }
-}
-
-/// A pool of a [`ThreadGroup`]. An error or a panic of a task stops the replica.
-#[derive(Clone)]
-pub(super) struct TaskPool {
-    lifecycle: Arc<Lifecycle>,
-    threads: Arc<ThreadPool>,
-}
-
-impl TaskPool {
-    /// See [`ThreadPool::queue_task`].
-    pub(super) fn queue_task(
-        &self,
-        run: impl FnOnce(&Lifecycle) -> Result<(), ReplicaError> + Send + 'static,
-    ) {
-        self.offer_task(usize::MAX, run);
-    }
-
-    /// See [`ThreadPool::reserve_threads`].
-    pub(super) fn reserve_threads(&self, thread_count: usize) -> usize {
-        self.threads.reserve_threads(thread_count)
-    }
-
-    /// See [`ThreadPool::offer_task`].
-    pub(super) fn offer_task(
-        &self,
-        max_queued_count: usize,
-        run: impl FnOnce(&Lifecycle) -> Result<(), ReplicaError> + Send + 'static,
-    ) {
-        let lifecycle = Arc::clone(&self.lifecycle);
-        self.threads.offer_task(max_queued_count, move || lifecycle.run_guarded(run));
-    }
-}
-
-/// Threads that are stopped and joined when the group is dropped.
-pub(super) struct ThreadGroup {
-    lifecycle: Arc<Lifecycle>,
-    threads: Vec<JoinHandle<()>>,
-    pools: Vec<Arc<ThreadPool>>,
-    stop_actions: Vec<Box<dyn FnOnce() + Send + Sync>>,
-}
-
-impl ThreadGroup {
-    pub(super) fn new(lifecycle: &Arc<Lifecycle>) -> Self {
-        let (threads, pools, stop_actions) = Default::default();
-        Self { lifecycle: Arc::clone(lifecycle), threads, pools, stop_actions }
-    }
-
-    /// Makes the group call `action` before it waits for its threads.
-    pub(super) fn add_stop_action(&mut self, action: impl FnOnce() + Send + Sync + 'static) {
-        self.stop_actions.push(Box::new(action));
-    }
-
-    /// Creates a pool whose threads have the name in `options` as their role.
-    pub(super) fn create_pool(
-        &mut self,
-        mut options: PoolOptions,
-    ) -> Result<TaskPool, ReplicaError> {
-        options.name = format!("vsr{}-{}", self.lifecycle.replica, options.name);
-        let thread = options.name.clone();
-        let to_error = |cause| ReplicaError::ThreadSpawn { thread, cause: Arc::new(cause) };
-        let threads = Arc::new(ThreadPool::new(options).map_err(to_error)?);
-        self.pools.push(Arc::clone(&threads));
-        Ok(TaskPool { lifecycle: Arc::clone(&self.lifecycle), threads })
-    }
-
-    /// Starts a thread named `vsr<replica>-<role>`. Linux shows the first 15 bytes of a name.
-    pub(super) fn spawn_thread(
-        &mut self,
-        role: &str,
-        class: ThreadClass,
-        run: impl FnOnce(&Lifecycle) -> Result<(), ReplicaError> + Send + 'static,
-    ) -> Result<(), ReplicaError> {
-        let lifecycle = Arc::clone(&self.lifecycle);
-        let name = format!("vsr{}-{role}", lifecycle.replica);
-        let run_guarded = move || {
-            class.assign_current_thread();
-            lifecycle.run_guarded(run);
-        };
-        let mut builder = thread::Builder::new().name(name.clone());
-        // These threads recurse once for each level of the state's nesting.
-        if matches!(role, "apply" | "checkpoint") {
-            builder = builder.stack_size(vsrlog_value::STATE_STACK_BYTES);
-        }
-        let handle = builder.spawn(run_guarded);
-        let to_error = |cause| ReplicaError::ThreadSpawn { thread: name, cause: Arc::new(cause) };
-        self.threads.push(handle.map_err(to_error)?);
-        Ok(())
-    }
-
-    pub(super) fn spawn_storage_thread(
-        &mut self,
-        role: &str,
-        class: ThreadClass,
-        run: impl FnOnce(&Lifecycle) -> Result<(), StorageError> + Send + 'static,
-    ) -> Result<(), ReplicaError> {
-        self.spawn_thread(role, class, |lifecycle| {
-            run(lifecycle).map_err(|cause| lifecycle.convert_storage_error(cause))
-        })
-    }
-}
-
-impl Drop for ThreadGroup {
-    fn drop(&mut self) {
-        self.lifecycle.request_stop();
-        self.stop_actions.drain(..).for_each(|action| action());
-        for thread in self.threads.drain(..) {
-            // Each thread has already recorded its own panic.
-            let _ = thread.join();
-        }
-        self.pools.iter().for_each(|pool| pool.stop_threads());
+        // A `tracing` subscriber that panics must not end a thread that other groups share.
+        result.map_err(|error| catch_unwind(AssertUnwindSafe(|| self.record_error(error)))).ok()
     }
 }

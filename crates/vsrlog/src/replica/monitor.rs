@@ -1,4 +1,4 @@
-//! Logs changes of the replica's status, watches its memory, and joins the other threads when the replica stops.
+//! Logs changes of the replica's status, watches its memory, and waits for the other tasks when the replica stops.
 //!
 //! Logging can block, so it is done here, from snapshots. A healthy replica logs nothing here.
 
@@ -13,9 +13,10 @@ use vsrlog_format::verdict::Divergence;
 use vsrlog_transport::ReplicaEvent;
 
 use super::clock_log::ClockLog;
-use super::lifecycle::{Lifecycle, ThreadGroup};
+use super::lifecycle::Lifecycle;
 use super::memory_plan::release_memory_near_limit;
 use super::shared_status::SharedStatus;
+use super::task_group::TaskGroup;
 use crate::store::CatchUp;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -76,7 +77,7 @@ pub(super) fn log_link_event(id: ReplicaId, event: &ReplicaEvent) {
 /// Announces the stop however the monitor ends, even by a panic in a `tracing` subscriber.
 struct StopGuard<'a> {
     lifecycle: &'a Lifecycle,
-    workers: Option<ThreadGroup>,
+    workers: Option<TaskGroup>,
 }
 
 impl Drop for StopGuard<'_> {
@@ -89,9 +90,9 @@ impl Drop for StopGuard<'_> {
     }
 }
 
-pub(super) fn run_monitor(
+pub(super) async fn run_monitor(
     lifecycle: &Lifecycle,
-    workers: ThreadGroup,
+    workers: TaskGroup,
     shared_status: &SharedStatus,
     trace_events: &Receiver<TraceEvent>,
     view_changes: &Receiver<ViewChangeReport>,
@@ -104,7 +105,7 @@ pub(super) fn run_monitor(
     let mut warning_time = Instant::now() + FIRST_WARNING_DELAY;
     let mut transfer_log_time = Instant::now();
     let mut clock_log = ClockLog::default();
-    while lifecycle.sleep_while_running(POLL_INTERVAL) {
+    while lifecycle.wait_for_poll(POLL_INTERVAL).await {
         memory_limit.into_iter().for_each(release_memory_near_limit);
         for event in trace_events.try_iter().take(trace_events.len()) {
             tracing::debug!(replica, ?event, "protocol event");

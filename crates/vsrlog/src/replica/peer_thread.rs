@@ -15,7 +15,7 @@ use crate::peer_addresses::PeerAddresses;
 /// A new member is a standby, so no request waits for its connection.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-pub(super) fn follow_membership(
+pub(super) async fn follow_membership(
     lifecycle: &Lifecycle,
     mut peers: PeerAddresses,
     mut notifications: RemovalNotifications,
@@ -62,7 +62,7 @@ pub(super) fn follow_membership(
             let members: Vec<_> = members.map(|member| (member.id.0, member.role)).collect();
             tracing::info!(replica, epoch = epoch.0, version, ?members, "entered an epoch");
         }
-        if !lifecycle.sleep_while_running(POLL_INTERVAL) {
+        if !lifecycle.wait_for_poll(POLL_INTERVAL).await {
             return;
         }
     }

@@ -19,11 +19,12 @@ use vsrlog_transport::{PoolOptions, ThreadClass, read_thread_limit};
 use super::ReplicaError;
 use super::chunks::{RemotePermits, run_without_repair_wait};
 use super::client_output::ClientOutput;
-use super::lifecycle::{Lifecycle, TaskPool, ThreadGroup, describe_panic};
+use super::lifecycle::{Lifecycle, describe_panic};
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
 use super::read_progress::{ReadStage, StageGuard};
 use super::read_queue::{ReadQueue, Turn};
+use super::task_group::{TaskGroup, TaskPool};
 
 /// They mostly wait for I/O, so their number does not follow the processors.
 const THREAD_COUNT: usize = 12;
@@ -59,7 +60,7 @@ pub(super) struct QueryPool {
 
 impl QueryPool {
     pub(super) fn new(
-        threads: &mut ThreadGroup,
+        threads: &mut TaskGroup,
         clients: &ClientOutput,
         protocol: &Arc<ProtocolRunner>,
     ) -> Result<Arc<Self>, ReplicaError> {

@@ -13,11 +13,12 @@ use vsrlog_storage::{LogReader, StorageError};
 use vsrlog_transport::{PoolOptions, ThreadClass};
 
 use super::ReplicaError;
-use super::lifecycle::{Lifecycle, TaskPool, ThreadGroup};
+use super::lifecycle::Lifecycle;
 use super::paced_disk::PacedDisk;
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
 use super::shared_status::SharedStatus;
+use super::task_group::{TaskGroup, TaskPool};
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -34,7 +35,7 @@ impl RetainedLogScan {
     /// Starts the scan in `threads`, and returns the queue for the reads that need it.
     pub(super) fn start_scan(
         self,
-        threads: &mut ThreadGroup,
+        threads: &mut TaskGroup,
         protocol: &Arc<ProtocolRunner>,
     ) -> Result<ScanQueue, ReplicaError> {
         let options = PoolOptions::new("scan", ThreadClass::Compute, 1);

@@ -8,25 +8,19 @@ use vsrlog_executor::state_machine::StateMachine;
 use vsrlog_format::memory::MemoryEstimator;
 use vsrlog_format::storage::{ExecutableRecord, StoredState};
 use vsrlog_format::types::{BootId, ReplicaId, StateMachineName};
-use vsrlog_transport::{
-    Credentials, PeerLoop, ReplicaEvent, ReplicaKeys, ReplicaTransport, ReplicaTransportConfig,
-};
 
-use super::affinity::ReservedProcessor;
 use super::chunks::{DiskLoad, Pacer};
 use super::key_file::KeyFile;
 use super::lifecycle::Lifecycle;
 use super::memory_plan::{MemoryPlan, find_memory_limit};
-use super::protocol_host::Event;
-use super::protocol_runner::ProtocolRunner;
+use super::network::Network;
 use super::record_file::{RecordFile, find_record_with_added_voters};
-use super::workers::{self, Network};
+use super::workers;
 use super::{Replica, ReplicaError, ReplicaOptions, directory, monitor, validator_id};
 use crate::Membership;
 use crate::clock::Clock;
 use crate::config::{Config, ConfigError, ReplicaConfig};
 use crate::objects::SegmentObjects;
-use crate::peer_addresses::PeerAddresses;
 
 /// What the steps of a start share.
 pub(super) struct StartContext<'a> {
@@ -71,7 +65,7 @@ impl Replica {
         // The lock comes first, so that a second process never talks to the first one's peers.
         let disk = directory::lock_existing_directory(&context, &options)?;
         let key_file = KeyFile::load_keys(config, replica);
-        let network = start_network(&context, &key_file)?;
+        let network = Network::bind_port(&context, &key_file)?;
         let (stored_state, membership, directory) =
             directory::open_directory(&context, disk, &options, key_file, &mut state_machine)?;
         let mut core = context.create_core(stored_state, membership, &options, &state_machine);
@@ -225,70 +219,4 @@ impl<'a> StartContext<'a> {
         );
         Core { replica: core, clock, record_file, replayed_ops, stored_commit }
     }
-}
-
-/// Binds the port. Events accumulate until the event loop starts.
-fn start_network(context: &StartContext<'_>, key_file: &KeyFile) -> Result<Network, ReplicaError> {
-    let StartContext { config, replica, .. } = *context;
-    let reservation = config
-        .network
-        .pins_event_loop
-        .then(|| ReservedProcessor::reserve_for(replica))
-        .transpose()?;
-    let protocol = ProtocolRunner::new()?;
-    let peers = PeerAddresses::resolve_configured(config, Some(replica))?;
-    let (transport, peer_loop) = start_transport(
-        config,
-        &context.memory_plan,
-        context.state_machine_name,
-        &peers,
-        Arc::clone(&key_file.keys),
-        Arc::clone(&context.lifecycle),
-        Arc::clone(&protocol),
-    )?;
-    Ok(Network { transport: Arc::new(transport), peer_loop, protocol, peers, reservation })
-}
-
-fn start_transport(
-    config: &Config,
-    memory_plan: &MemoryPlan,
-    state_machine: StateMachineName,
-    peers: &PeerAddresses,
-    replica_keys: Arc<ReplicaKeys>,
-    lifecycle: Arc<Lifecycle>,
-    protocol: Arc<ProtocolRunner>,
-) -> Result<(ReplicaTransport, PeerLoop), ReplicaError> {
-    let replica = lifecycle.replica;
-    let paths = &config.replicas[replica.to_index()];
-    let credentials =
-        Credentials::load(&config.authority_certificate, &paths.certificate, &paths.key)
-            .map_err(|error| ReplicaError::Certificate(Arc::new(error)))?;
-    let addresses = peers.list_addresses();
-    let listen_address = config.resolve_listen_address(replica, &addresses)?;
-    let mut transport_config = ReplicaTransportConfig::new(
-        config.cluster_id,
-        replica,
-        listen_address,
-        addresses,
-        credentials,
-    );
-    config.network.apply_to(&mut transport_config.network);
-    transport_config.network.client_buffer_size = memory_plan.client_buffer_bytes;
-    transport_config.has_host_names = peers.has_host_names();
-    transport_config.replica_keys = replica_keys;
-    transport_config.state_machine = state_machine;
-    if let Some(count) = config.network.client_thread_count {
-        transport_config.client_thread_count = count;
-    }
-    let waker = protocol.waker.clone();
-    let sink = move |event| {
-        if let ReplicaEvent::ThreadPanicked { thread, message } = event {
-            return lifecycle.record_error(ReplicaError::ThreadPanic { thread, message });
-        }
-        lifecycle.check_link_event(&event);
-        monitor::log_link_event(replica, &event);
-        protocol.send_event(Event::Transport(event));
-    };
-    ReplicaTransport::start(transport_config, waker, sink)
-        .map_err(|error| ReplicaError::Transport(Arc::new(error)))
 }

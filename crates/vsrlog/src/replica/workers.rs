@@ -1,25 +1,26 @@
 //! Connects the protocol of a starting replica to its workers, and starts them.
 
-use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 
 use crossbeam_channel::bounded;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::oneshot;
 use vsrlog_checkpoint::checkpoint::ChunkCommand;
 use vsrlog_checkpoint::history_store::{HistoryWorkerId, TieredStore};
 use vsrlog_executor::ExecutorCommand;
 use vsrlog_executor::state_machine::StateMachine;
 use vsrlog_format::storage::{ReadCommand, WriteCommand};
 use vsrlog_storage::{LogReader, LogWriter};
-use vsrlog_transport::{PeerLoop, ReplicaTransport, ThreadClass};
+use vsrlog_transport::{ReplicaTransport, ThreadClass};
 
-use super::affinity::{ReservedProcessor, pin_current_thread};
+use super::affinity::pin_current_thread;
 use super::checkpoint_threads::{self, CheckpointerCommand, HistoryRunner};
 use super::chunks::{self, Pacer, ReadPool, StoreContext};
 use super::client_output::ClientOutput;
 use super::directory::Directory;
-use super::lifecycle::ThreadGroup;
 use super::local_clients::LocalClients;
 use super::metrics::Observables;
+use super::network::Network;
 use super::paced_disk::PacedDisk;
 use super::protocol_host::ProtocolHost;
 use super::protocol_runner::ProtocolRunner;
@@ -29,26 +30,19 @@ use super::retained_log::RetainedLogScan;
 use super::role_watcher::RolePublisher;
 use super::shared_status::SharedStatus;
 use super::start::{Core, StartContext};
+use super::task_group::TaskGroup;
 use super::{Replica, ReplicaError, apply_thread, monitor, peer_thread, storage_threads};
 use crate::OpNumber;
 use crate::peer_addresses::PeerAddresses;
+use crate::runtime::{NodeThreads, Role, Tenancy};
 
 /// Protocol events that wait to be logged. Further ones are dropped.
 const MAX_TRACE_EVENT_COUNT: usize = 256;
 
-/// A bound port whose event loop does not run yet.
-pub(super) struct Network {
-    pub(super) transport: Arc<ReplicaTransport>,
-    pub(super) peer_loop: PeerLoop,
-    pub(super) protocol: Arc<ProtocolRunner>,
-    pub(super) peers: PeerAddresses,
-    pub(super) reservation: Option<ReservedProcessor>,
-}
-
 /// Each method starts the workers of one job, and returns the channel for their commands.
 struct WorkerBuilder<'a> {
     context: &'a StartContext<'a>,
-    workers: ThreadGroup,
+    workers: TaskGroup,
     protocol: Arc<ProtocolRunner>,
     status: Arc<SharedStatus>,
     store: Arc<TieredStore>,
@@ -61,7 +55,8 @@ pub(super) fn start_workers(
     core: Core,
     state_machine: impl StateMachine + Send + 'static,
 ) -> Result<Replica, ReplicaError> {
-    let Network { transport, peer_loop, protocol, peers, reservation } = network;
+    let Network { transport, event_loop, peer_loop, protocol, event_queues, peers, reservation } =
+        network;
     let Directory { disk, writer, reader, preparer, scrubber, store, catch_up, key_file } =
         directory;
     let StartContext { config, replica, memory_limit, ref lifecycle, ref disk_load, .. } = context;
@@ -77,21 +72,25 @@ pub(super) fn start_workers(
     let (local_clients, transport_counters) =
         (Arc::downgrade(&clients.local_clients), transport.get_counters());
 
+    let threads = NodeThreads::start(replica, Tenancy::SingleGroup)?;
     // After an error, the senders below are dropped before this waits for the workers, which ends them.
-    let workers = ThreadGroup::new(lifecycle);
+    let workers = TaskGroup::new(lifecycle, &threads);
     let mut builder =
         WorkerBuilder { context: &context, workers, protocol, status: Arc::clone(&status), store };
-    let writes = builder.start_writer(writer)?;
+    let writes = builder.start_writer(writer);
     let reads = builder.start_reader(reader, &disk, core.replayed_ops, core.stored_commit)?;
     let load = Arc::clone(disk_load);
-    builder.workers.spawn_storage_thread("maintain", ThreadClass::Compute, move |lifecycle| {
-        storage_threads::run_maintenance(lifecycle, &*disk, preparer, scrubber, key_file, &load)
-    })?;
-    let checkpointer_commands = builder.start_checkpointer()?;
-    let chunk_commands = builder.start_chunk_worker()?;
+    builder.workers.spawn_task(Role::Maintain, async move |lifecycle| {
+        let result = storage_threads::run_maintenance(
+            &lifecycle, &*disk, preparer, scrubber, key_file, &load,
+        );
+        result.await.map_err(|cause| lifecycle.convert_storage_error(cause))
+    });
+    let checkpointer_commands = builder.start_checkpointer();
+    let chunk_commands = builder.start_chunk_worker();
     let history_runners = builder.create_history_runners()?;
-    builder.start_peer_tracking(peers, Arc::clone(&transport))?;
-    let (_start_guard, start_signal) = channel::<()>();
+    builder.start_peer_tracking(peers, Arc::clone(&transport));
+    let (_start_guard, start_signal) = oneshot::channel::<()>();
     let executions = builder.start_executor(
         state_machine,
         clients.clone(),
@@ -123,29 +122,32 @@ pub(super) fn start_workers(
         deferred_executions: Vec::new(),
         next_report_time: Default::default(),
     };
-    let (runner, loop_processor) =
-        (builder.protocol, reservation.as_ref().map(|processor| processor.index));
-    builder.workers.spawn_thread("protocol", ThreadClass::Interactive, move |lifecycle| {
-        loop_processor.into_iter().for_each(pin_current_thread);
-        runner.run_event_loop(lifecycle, host, peer_loop);
-        Ok(())
+    let (loop_lifecycle, name) = (Arc::clone(lifecycle), format!("vsr{replica}-protocol"));
+    let loop_processor = reservation.as_ref().map(|processor| processor.index);
+    let prepare_thread = move || loop_processor.into_iter().for_each(pin_current_thread);
+    event_loop.spawn_thread(name.clone(), peer_loop, prepare_thread, move |message| {
+        loop_lifecycle.record_error(ReplicaError::ThreadPanic { thread: name, message });
     })?;
+    let mut workers = builder.workers;
+    event_queues.start_protocol(lifecycle, host, workers.create_token());
+    workers.add_stop_action(move || drop(event_loop));
 
-    let (workers, monitored_status) = (builder.workers, Arc::clone(&status));
+    let (monitor, monitored_status) = (TaskGroup::new(lifecycle, &threads), Arc::clone(&status));
+    // The monitor announces that the directory is free, so this thread must no longer hold it.
     drop(builder.store);
-    let mut monitor = ThreadGroup::new(lifecycle);
-    monitor.spawn_thread("monitor", ThreadClass::Compute, move |lifecycle| {
+    monitor.spawn_task(Role::Monitor, async move |lifecycle| {
         monitor::run_monitor(
-            lifecycle,
+            &lifecycle,
             workers,
             &monitored_status,
             &trace_receiver,
             &view_change_receiver,
             memory_limit,
             &catch_up,
-        );
+        )
+        .await;
         Ok(())
-    })?;
+    });
     let lifecycle = Arc::clone(lifecycle);
     Ok(Replica {
         lifecycle: Arc::clone(&lifecycle),
@@ -159,13 +161,14 @@ pub(super) fn start_workers(
 }
 
 impl WorkerBuilder<'_> {
-    fn start_writer(&mut self, writer: LogWriter) -> Result<Sender<WriteCommand>, ReplicaError> {
-        let (sender, commands) = channel();
+    fn start_writer(&mut self, writer: LogWriter) -> UnboundedSender<WriteCommand> {
+        let (sender, commands) = unbounded_channel();
         let (runner, load) = (Arc::clone(&self.protocol), Arc::clone(&self.context.disk_load));
-        self.workers.spawn_storage_thread("wal", ThreadClass::Interactive, move |lifecycle| {
-            storage_threads::run_writer(lifecycle, writer, &commands, &runner, &load)
-        })?;
-        Ok(sender)
+        self.workers.spawn_task(Role::Wal, async move |lifecycle| {
+            let result = storage_threads::run_writer(&lifecycle, writer, commands, &runner, &load);
+            result.await.map_err(|cause| lifecycle.convert_storage_error(cause))
+        });
+        sender
     }
 
     fn start_reader(
@@ -174,9 +177,9 @@ impl WorkerBuilder<'_> {
         disk: &Arc<PacedDisk>,
         replayed_ops: std::ops::RangeInclusive<OpNumber>,
         stored_commit: OpNumber,
-    ) -> Result<Sender<ReadCommand>, ReplicaError> {
+    ) -> Result<UnboundedSender<ReadCommand>, ReplicaError> {
         let StartContext { config, lifecycle, disk_load, .. } = self.context;
-        let (sender, commands) = channel();
+        let (sender, commands) = unbounded_channel();
         let pacer = Pacer::for_log_scan(config.storage.transfer_rate_mib_s, disk_load);
         let scan = RetainedLogScan {
             reader: reader.clone(),
@@ -191,38 +194,47 @@ impl WorkerBuilder<'_> {
             replay_pacer: self.context.create_restore_pacer(),
             replayed_ops,
         };
-        self.workers.spawn_storage_thread("read", ThreadClass::Compute, move |lifecycle| {
-            let (commands, scans) = (&commands, &scan_queue);
-            storage_threads::run_reader(lifecycle, reader, pacers, commands, scans, &runner, &load)
-        })?;
+        self.workers.spawn_task(Role::Read, async move |lifecycle| {
+            let result = storage_threads::run_reader(
+                &lifecycle,
+                reader,
+                pacers,
+                commands,
+                &scan_queue,
+                &runner,
+                &load,
+            );
+            result.await.map_err(|cause| lifecycle.convert_storage_error(cause))
+        });
         Ok(sender)
     }
 
-    fn start_checkpointer(&mut self) -> Result<Sender<CheckpointerCommand>, ReplicaError> {
-        let (sender, commands) = channel();
+    fn start_checkpointer(&mut self) -> UnboundedSender<CheckpointerCommand> {
+        let (sender, commands) = unbounded_channel();
         let runner = Arc::clone(&self.protocol);
-        self.workers.spawn_thread("checkpoint", ThreadClass::Bulk, move |lifecycle| {
-            checkpoint_threads::run_checkpointer(lifecycle, &commands, &runner)
-        })?;
-        Ok(sender)
+        self.workers.spawn_task(Role::Checkpoint, async move |lifecycle| {
+            checkpoint_threads::run_checkpointer(&lifecycle, commands, &runner).await
+        });
+        sender
     }
 
-    fn start_chunk_worker(&mut self) -> Result<Sender<ChunkCommand>, ReplicaError> {
+    fn start_chunk_worker(&mut self) -> UnboundedSender<ChunkCommand> {
         let StartContext { config, disk_load, .. } = self.context;
-        let (sender, commands) = channel();
+        let (sender, commands) = unbounded_channel();
         let (runner, store) = (Arc::clone(&self.protocol), Arc::clone(&self.store));
         let pacer = Pacer::new(config.storage.transfer_rate_mib_s, disk_load);
-        self.workers.spawn_thread("chunk", ThreadClass::Bulk, move |lifecycle| {
-            checkpoint_threads::run_chunk_worker(lifecycle, &store, pacer, &commands, &runner);
+        self.workers.spawn_task(Role::Chunk, async move |lifecycle| {
+            checkpoint_threads::run_chunk_worker(&lifecycle, &store, pacer, commands, &runner)
+                .await;
             Ok(())
-        })?;
-        Ok(sender)
+        });
+        sender
     }
 
     fn create_history_runners(&mut self) -> Result<Vec<HistoryRunner>, ReplicaError> {
         let StartContext { config, disk_load, archive, .. } = self.context;
         if let Some(archive) = archive.clone() {
-            // The other threads are joined, and may be waiting for an archive that hangs.
+            // The other tasks are awaited, and may be waiting for an archive that hangs.
             self.workers.add_stop_action(move || archive.storage.cancel_calls());
         }
         let create_runner = |worker_id| {
@@ -232,17 +244,14 @@ impl WorkerBuilder<'_> {
         HistoryWorkerId::ALL.into_iter().map(create_runner).collect()
     }
 
-    fn start_peer_tracking(
-        &mut self,
-        peers: PeerAddresses,
-        transport: Arc<ReplicaTransport>,
-    ) -> Result<(), ReplicaError> {
+    fn start_peer_tracking(&mut self, peers: PeerAddresses, transport: Arc<ReplicaTransport>) {
         let status = Arc::clone(&self.status);
         let notifications = RemovalNotifications::new(self.context.config);
-        self.workers.spawn_thread("peers", ThreadClass::Compute, move |lifecycle| {
-            peer_thread::follow_membership(lifecycle, peers, notifications, &status, &transport);
+        self.workers.spawn_task(Role::Peers, async move |lifecycle| {
+            peer_thread::follow_membership(&lifecycle, peers, notifications, &status, &transport)
+                .await;
             Ok(())
-        })
+        });
     }
 
     fn create_store_context(&mut self) -> Result<Arc<StoreContext>, ReplicaError> {
@@ -270,27 +279,28 @@ impl WorkerBuilder<'_> {
         &mut self,
         state_machine: impl StateMachine + Send + 'static,
         clients: ClientOutput,
-        checkpointer_commands: Sender<CheckpointerCommand>,
-        start_signal: Receiver<()>,
-    ) -> Result<Sender<ExecutorCommand>, ReplicaError> {
-        let (sender, commands) = channel();
+        checkpointer_commands: UnboundedSender<CheckpointerCommand>,
+        start_signal: oneshot::Receiver<()>,
+    ) -> Result<UnboundedSender<ExecutorCommand>, ReplicaError> {
+        let (sender, commands) = unbounded_channel();
         let (store_context, memory_plan) =
             (self.create_store_context()?, self.context.memory_plan.clone());
         let query_pool = QueryPool::new(&mut self.workers, &clients, &self.protocol)?;
         query_pool.limit_remote_reads(&store_context.remote_read_permits);
-        self.workers.spawn_thread("apply", ThreadClass::Compute, move |_| {
+        self.workers.spawn_task(Role::Apply, async move |_| {
             // A restore may take all threads that the limit allows, so it waits until `start` has returned.
-            let _ = start_signal.recv();
+            let _ = start_signal.await;
             apply_thread::run_executor(
                 &store_context,
                 state_machine,
                 memory_plan,
-                &commands,
+                commands,
                 &checkpointer_commands,
                 &clients,
                 &query_pool,
             )
-        })?;
+            .await
+        });
         Ok(sender)
     }
 }

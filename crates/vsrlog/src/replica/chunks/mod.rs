@@ -273,22 +273,27 @@ mod tests {
     use vsrlog_storage::{DirectoryMetadata, FileDisk};
 
     use super::*;
-    use crate::replica::lifecycle::ThreadGroup;
+    use crate::replica::task_group::TaskGroup;
+    use crate::runtime::{EventLoop, NodeThreads, Tenancy};
 
     /// The store stops when the group is dropped.
     fn open_store(
         directory: &Path,
         archive: Option<Arc<dyn Archive>>,
-    ) -> (ManagedStore, ThreadGroup) {
+    ) -> (ManagedStore, TaskGroup) {
         let lifecycle = Arc::new(Lifecycle::new(ReplicaId(0), Default::default()));
-        let mut threads = ThreadGroup::new(&lifecycle);
+        let mut threads = TaskGroup::new(
+            &lifecycle,
+            &NodeThreads::start(ReplicaId(0), Tenancy::SingleGroup).unwrap(),
+        );
+        let event_loop = EventLoop::new(vsrlog_transport::Waker::new().unwrap());
         let disk = Arc::new(FileDisk::open(directory).unwrap());
         let storage = DirectoryMetadata::read_from(disk).unwrap();
         let class = crate::resources::ThreadClass::Interactive;
         let mut start_pool = || ReadPool::new(&lifecycle, &mut threads, class, 0).unwrap();
         let store = ManagedStore::new(&Arc::new(StoreContext {
             store: Arc::new(TieredStore::open(storage.chunks, storage.segments, archive).unwrap()),
-            protocol: ProtocolRunner::new().unwrap(),
+            protocol: ProtocolRunner::new(&lifecycle, event_loop.create_waker()).0,
             read_pool: start_pool(),
             cold_read_pool: start_pool(),
             remote_read_permits: RemotePermits::new(1),

@@ -13,7 +13,8 @@ use crossbeam_channel::{Receiver, Sender, select, unbounded};
 use vsrlog_checkpoint::checkpoint::{CheckpointError, ChunkId};
 
 use crate::replica::ReplicaError;
-use crate::replica::lifecycle::{Lifecycle, TaskPool, ThreadGroup};
+use crate::replica::lifecycle::Lifecycle;
+use crate::replica::task_group::{TaskGroup, TaskPool};
 use crate::resources::{PoolOptions, ThreadClass};
 
 /// The size of the reads that one call has in flight. Large reads reach the disk's bandwidth with
@@ -58,7 +59,7 @@ impl ReadPool {
     /// Creates a pool of up to `thread_count` helpers in `threads`.
     pub(in crate::replica) fn new(
         lifecycle: &Lifecycle,
-        threads: &mut ThreadGroup,
+        threads: &mut TaskGroup,
         class: ThreadClass,
         thread_count: usize,
     ) -> Result<Self, ReplicaError> {
@@ -124,10 +125,14 @@ mod tests {
     use vsrlog_format::types::ReplicaId;
 
     use super::*;
+    use crate::runtime::{NodeThreads, Tenancy};
 
-    fn start_pool(thread_count: usize) -> (ReadPool, ThreadGroup) {
+    fn start_pool(thread_count: usize) -> (ReadPool, TaskGroup) {
         let lifecycle = Arc::new(Lifecycle::new(ReplicaId(0), Default::default()));
-        let mut threads = ThreadGroup::new(&lifecycle);
+        let mut threads = TaskGroup::new(
+            &lifecycle,
+            &NodeThreads::start(ReplicaId(0), Tenancy::SingleGroup).unwrap(),
+        );
         (
             ReadPool::new(&lifecycle, &mut threads, ThreadClass::Interactive, thread_count)
                 .unwrap(),
