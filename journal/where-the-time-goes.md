@@ -5,7 +5,7 @@
 ## Method
 
 `mission` ran three times at full size: 40 million accounts, and 3,333 batches of 8,000 transfers in 180 s. Every run was verified. The code was `80677673` with
-[`stage-trace.patch`](stage-trace.patch), which records when each replica reaches each phase, and has the script that summarizes a run.
+a temporary patch, which `0230f188` has as `journal/stage-trace.patch`. [`bench --stages`](stage-timestamps.md) has replaced it.
 
 **No separate machines were available.** The six replicas, the clients and the network emulator shared the largest machine that was: one otherwise idle virtual
 machine with 32 AMD EPYC cores and one disk. Each replica had four cores. So a "machine" below is a replica process. Half are the first three, and 90% of six

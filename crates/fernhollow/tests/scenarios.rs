@@ -425,6 +425,22 @@ fn lagging_backup_catches_up_over_a_narrow_link() {
 }
 
 #[test]
+fn stages_attribute_the_delay_of_slow_disks_to_the_write() {
+    let fixture = Fixture::new();
+    let faults = "faults = [{ at_s = 0, kind = 'slow_disk', target = 'replicas', delay_ms = 20 }]";
+    let scenario =
+        fixture.write_scenario(&format!("warmup_s = 1\nduration_s = 4\n{faults}\n{SMALL_LOAD}"));
+    let text = fixture.run_to_exit(fixture.create_bench_command(&scenario).arg("--stages"), 0);
+    assert!(text.contains("CRITICAL PATH") && text.contains("The limit is"), "{text}");
+    let stages = &fixture.read_report()["stages"];
+    assert!(get_count(stages, "/request_count") > 0, "{text}");
+    assert_eq!(stages["replicas"].as_array().unwrap().len(), 6);
+    let segments = stages["by_request"]["segments"].as_array().unwrap();
+    let write = segments.iter().find(|row| row["segment"] == "write").unwrap();
+    assert!(write["typical_ms"].as_f64() >= Some(20.0), "{text}");
+}
+
+#[test]
 fn missed_expectation_fails_a_verified_run() {
     let fixture = Fixture::new();
     let expect = "[expect]\ntransfers_per_s = { min = 1e9 }";

@@ -57,6 +57,7 @@ mod process;
 mod reset_time;
 mod restorer;
 mod secret_arguments;
+mod stages;
 mod start;
 mod status;
 
@@ -67,6 +68,7 @@ use clap::Parser;
 use vsrlog::StateMachine;
 
 pub use self::arguments::{ClientArguments, ConfigArguments};
+#[doc(inline)]
 pub use self::output::{format_table, format_timestamp};
 pub use self::process::{
     Interrupted, convert_later_error, exit_between_batches_on_signal, exit_when_output_closes,
@@ -115,6 +117,8 @@ pub enum OperatorCommand {
     Cluster(cluster::Arguments),
     /// Show the state of each replica. Fails, with the reason, if the cluster is not committing.
     Status(status::Arguments),
+    /// Sample the requests of the running cluster, and show where their time goes.
+    Stages(stages::Arguments),
     /// Make another replica the primary.
     Handover(handover::Arguments),
     /// Set log time to the replicas' wall clocks, after wrong clocks have been corrected.
@@ -164,6 +168,7 @@ impl OperatorCommand {
             Self::Bootstrap(arguments) => bootstrap::run_command(&arguments, S::get_name()),
             Self::Cluster(arguments) => cluster::run_command(arguments),
             Self::Status(arguments) => status::run_command(arguments),
+            Self::Stages(arguments) => stages::run_command(&arguments),
             Self::Handover(arguments) => handover::run_command(&arguments),
             Self::ResetTime(arguments) => reset_time::run_command(&arguments),
             Self::KeepState(arguments) => keep_state::run_command(&arguments),

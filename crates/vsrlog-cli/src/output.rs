@@ -3,20 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use vsrlog::Timestamp;
+pub use vsrlog::stages::format_table;
 use vsrlog::storage::LogHead;
-
-/// Formats left-aligned columns, with one line per row.
-pub fn format_table(rows: &[Vec<String>]) -> String {
-    let get_width = |column: usize| {
-        rows.iter().filter_map(|row| row.get(column)).map(|cell| cell.chars().count()).max()
-    };
-    let widths: Vec<usize> = (0..).map_while(get_width).collect();
-    let format_row = |row: &Vec<String>| {
-        let cells = row.iter().zip(&widths).map(|(cell, &width)| format!("{cell:width$}  "));
-        format!("{}\n", cells.collect::<String>().trim_end())
-    };
-    rows.iter().map(format_row).collect()
-}
 
 /// Returns the first row of a table whose column names are separated by spaces.
 pub(crate) fn create_header(names: &str) -> Vec<String> {

@@ -23,6 +23,7 @@ pub mod recent_bytes;
 pub mod restart_record;
 pub mod rollback_tolerance;
 pub mod session;
+pub mod stage_records;
 pub mod storage;
 pub mod types;
 pub mod verdict;

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::quorum::{Durability, InvalidMembership, Member};
+use crate::stage_records::{StageBatch, StageQuery};
 use crate::types::{Epoch, OpNumber, ReplicaId, Timestamp, View};
 
 /// A command for one replica.
@@ -38,6 +39,8 @@ pub enum OperatorCommand {
     KeepState,
     /// Asks the primary to append an entry once log time has reached this timestamp, unless its log has such an entry.
     MarkTime(Timestamp),
+    /// Asks for the timestamps of requests. The runtime answers it, because it has the clock.
+    SampleStages(StageQuery),
 }
 
 /// The members of the next epoch.
@@ -158,6 +161,8 @@ pub enum OperatorReply {
     },
     /// The primary appends the entry, unless its view ends first or it is asked for another timestamp.
     MarkTime,
+    /// The replica records timestamps, and these are the requested ones.
+    SampleStages(StageBatch),
 }
 
 /// Why a replica refuses an [`OperatorCommand`].

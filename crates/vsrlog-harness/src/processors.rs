@@ -7,6 +7,7 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use vsrlog::stages::{CoreTimes, convert_ticks};
 
 /// Processor time divided by the measured time.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,22 +34,12 @@ pub(crate) struct ProcessorSample {
     own_time: Duration,
 }
 
-/// Sums over a set of cores, in clock ticks.
-#[derive(Debug, Default, PartialEq)]
-struct CoreTimes {
-    core_count: usize,
-    busy_ticks: u64,
-    steal_ticks: u64,
-}
-
 impl ProcessorSample {
     /// Reads the counters of the machine and of this process.
     pub(crate) fn read_counters(replica_times: Vec<Duration>) -> Self {
-        let affinity = rustix::thread::sched_getaffinity(None).ok();
-        let text = std::fs::read_to_string("/proc/stat").unwrap_or_default();
         Self {
             time: Instant::now(),
-            cores: parse_core_times(&text, |core| affinity.is_none_or(|set| set.is_set(core))),
+            cores: CoreTimes::read_counters(),
             replica_times,
             own_time: read_processor_time(std::process::id()).unwrap_or_default(),
         }
@@ -95,46 +86,15 @@ pub(crate) fn read_processor_time(pid: u32) -> Option<Duration> {
         .map(convert_ticks)
 }
 
-fn convert_ticks(ticks: u64) -> Duration {
-    Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
-}
-
 /// `utime` and `stime` are fields 14 and 15. Field 2, the name, can contain any character.
 fn parse_process_ticks(text: &str) -> Option<u64> {
     let fields = text.rsplit_once(')')?.1.split_whitespace();
     fields.skip(11).take(2).map(|field| field.parse::<u64>().ok()).sum()
 }
 
-fn parse_core_times(text: &str, is_included: impl Fn(usize) -> bool) -> CoreTimes {
-    let mut times = CoreTimes::default();
-    for (name, fields) in text.lines().filter_map(|line| line.split_once(' ')) {
-        let core = name.strip_prefix("cpu").and_then(|index| index.parse().ok());
-        let ticks: Vec<u64> = fields.split(' ').map_while(|field| field.parse().ok()).collect();
-        if let [user, nice, system, _idle, _iowait, irq, softirq, steal, ..] = ticks[..]
-            && core.is_some_and(&is_included)
-        {
-            times.core_count += 1;
-            times.busy_ticks += user + nice + system + irq + softirq;
-            times.steal_ticks += steal;
-        }
-    }
-    times
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_the_included_cores_are_summed() {
-        let text = "cpu  9 9 9 9 9 9 9 9 0 0\n\
-            cpu0 1 2 3 400 500 6 7 8 0 0\n\
-            cpu1 9 9 9 9 9 9 9 9 0 0\n\
-            cpu2 10 0 0 0 0 0 0 20 0 0\n\
-            intr 1 2 3 4 5 6 7 8 9\n";
-        let expected = CoreTimes { core_count: 2, busy_ticks: 29, steal_ticks: 28 };
-        assert_eq!(parse_core_times(text, |core| core != 1), expected);
-    }
 
     #[test]
     fn process_name_does_not_shift_the_fields() {

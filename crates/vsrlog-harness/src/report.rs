@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
+use vsrlog::stages::StageReport;
 
 use crate::emulator::Counters;
 pub use crate::metrics::{Percentiles, TimelineRow};
@@ -167,6 +168,8 @@ pub struct Report {
     pub processors: ProcessorUsage,
     /// The same for each process that sent a share of the load with `--join`.
     pub worker_processors: Vec<ProcessorUsage>,
+    /// Where the time of the requests went, if the run had `--stages`.
+    pub stages: Option<StageReport>,
     /// One row per second.
     pub timeline: Vec<TimelineRow>,
     /// The last lines of each replica's output, if the run has `failures`.
@@ -246,6 +249,7 @@ fn format_metric(value: Option<f64>) -> String {
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&self.format_failures())?;
+        self.stages.iter().try_for_each(|stages| writeln!(formatter, "{stages}"))?;
         for (key, value) in self.metrics.to_map() {
             let row = format!("{key:<28}{:>14}", format_metric(value));
             match self.expectations.iter().find(|item| item.key == key && !self.answers_only) {
@@ -266,6 +270,7 @@ impl fmt::Display for Report {
                 catch_up.unwrap_or_default()
             )?;
         }
+        self.stages.iter().try_for_each(|stages| formatter.write_str(&stages.format_summary()))?;
         let generator_ms = self.generator_lateness.p99_ms;
         write!(formatter, "harness lateness at p99: generator {generator_ms:.3} ms")?;
         if !self.existing_cluster {

@@ -182,3 +182,22 @@ fn primary_hands_over_by_command_and_on_sigterm() {
         });
     }
 }
+
+#[test]
+fn stages_reports_the_requests_during_its_interval() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    let text = wait_until("a request is sampled", || {
+        std::thread::scope(|scope| {
+            let sampler = scope.spawn(|| cluster.run_client("stages --duration-s 2"));
+            while !sampler.is_finished() {
+                cluster.append_record("a");
+            }
+            Some(sampler.join().unwrap()).filter(|text| text.contains("CRITICAL PATH"))
+        })
+    });
+    assert!(text.contains("\nwrite queue ") && !text.contains("reply to client"), "{text}");
+    let json = cluster.run_client("stages --duration-s 1 --json");
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&json).unwrap()["request_count"], 0);
+    expect_error(&mut cluster.build_client_command("stages --duration-s 0"), "--duration-s");
+}

@@ -10,6 +10,7 @@ use vsrlog_format::message::Role;
 use vsrlog_format::operator::{OperatorCommand, OperatorError, OperatorReply};
 use vsrlog_format::operator::{decode_result, encode_command};
 use vsrlog_format::quorum::Membership;
+use vsrlog_format::stage_records::{StageBatch, StageQuery};
 use vsrlog_format::types::{OpNumber, ReplicaId, Timestamp, View};
 
 use super::driver::CallKind;
@@ -141,6 +142,19 @@ impl Client {
         }
     }
 
+    /// Sends one query of `vsrlog::stages::StageSampler`.
+    #[doc(hidden)]
+    pub async fn query_stages(
+        &self,
+        replica: ReplicaId,
+        query: StageQuery,
+    ) -> Result<StageBatch, ClientError> {
+        match self.send_operator_command(replica, &OperatorCommand::SampleStages(query)).await? {
+            OperatorReply::SampleStages(batch) => Ok(batch),
+            _ => Err(OperatorError::InvalidEncoding.into()),
+        }
+    }
+
     pub(super) async fn send_operator_command(
         &self,
         replica: ReplicaId,
@@ -195,7 +209,8 @@ impl Client {
 
     /// Returns the status of a replica that is serving the last epoch that this client knows. The cluster
     /// may have left that view and epoch.
-    pub(super) async fn find_serving_status(&self) -> Result<ReplicaStatus, ClientError> {
+    #[doc(hidden)]
+    pub async fn find_serving_status(&self) -> Result<ReplicaStatus, ClientError> {
         let is_current = |status: &ReplicaStatus| {
             status.membership.get_epoch() >= self.owner.driver.get_membership().get_epoch()
                 && is_serving(status)

@@ -47,6 +47,7 @@ impl Replica {
             Ok(OperatorCommand::KeepState) => {
                 self.state.keep_own_state(&create_context!(self), &mut self.actions)
             }
+            Ok(OperatorCommand::SampleStages(_)) => Err(OperatorError::InvalidEncoding),
             Err(error) => Err(error),
         };
         let response = Payload::OperatorResponse(query, Body::new(encode_result(&result)));

@@ -26,6 +26,8 @@ pub(crate) use self::replicas::{AcknowledgedOps, StatusSample, count_view_change
 pub(crate) struct RequestTiming {
     /// When the schedule called for the batch.
     pub(crate) intended: Duration,
+    /// When it was submitted.
+    pub(crate) sent: Duration,
     /// When the reply arrived, or when the runner stopped waiting for it.
     pub(crate) completed: Duration,
     /// The op number in the reply, if there was one.

@@ -10,6 +10,7 @@ fn create_timing(intended_ms: u64, completed_ms: u64, transfer_count: u32) -> Re
     RequestTiming {
         encoding_time: Duration::ZERO,
         intended,
+        sent: intended,
         completed,
         op: Some(completed_ms),
         transfer_count,

@@ -122,6 +122,11 @@ impl Cluster {
         Self::start_processes(scenario, scenario.list_phases()[0], commands, directories)
     }
 
+    /// Returns the directory that contains all files of the run.
+    pub(super) fn get_directory(&self) -> &Path {
+        self.directory.get_path()
+    }
+
     /// Stops the cluster and deletes everything but its backup. Then restores that, and deletes it too.
     pub(super) fn restore_directories(self, scenario: &Scenario) -> anyhow::Result<Directories> {
         let (root, backup_directory) = (Arc::clone(&self.directory), self.backup_directory.clone());

@@ -21,10 +21,12 @@ use vsrlog_transport::{ConnectionError, ReplicaEvent};
 use super::ReplicaError;
 use super::metrics::Latencies;
 use crate::runtime::{LoopWaker, timeout_at};
+use crate::stages::StageRecorder;
 
 pub(super) struct Lifecycle {
     pub(super) replica: ReplicaId,
     pub(super) latencies: Latencies,
+    pub(super) stages: StageRecorder,
     data_directory: PathBuf,
     /// The protocol thread hands over if it must, and then requests the stop.
     is_shutting_down: AtomicBool,
@@ -53,6 +55,7 @@ impl Lifecycle {
         Self {
             replica,
             latencies: Latencies::default(),
+            stages: StageRecorder::new(replica),
             data_directory,
             is_shutting_down: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),

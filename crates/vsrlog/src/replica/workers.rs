@@ -103,6 +103,7 @@ pub(super) fn start_workers(
     let host = ProtocolHost {
         replica: core.replica,
         clock: core.clock,
+        lifecycle: Arc::clone(lifecycle),
         transport,
         clients,
         query_queues: Default::default(),

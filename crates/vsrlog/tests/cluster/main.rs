@@ -36,6 +36,7 @@ mod restored_executable;
 mod retained_log;
 mod roles;
 mod snapshot_failures;
+mod stages;
 mod startup;
 mod survivors;
 mod tolerance_limit;
