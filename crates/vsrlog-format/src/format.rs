@@ -18,8 +18,10 @@ pub const FOURTH_FORMAT: u32 = 4;
 /// The format in which every checkpoint value has its hashed collections in a fixed order, and in which
 /// replicas compare digests of values instead of their bytes.
 pub const SIXTH_FORMAT: u32 = 6;
+/// The format of release 0.3.0, in which a checkpoint has the replies that precede an oversized one.
+pub const SEVENTH_FORMAT: u32 = 7;
 /// The format in which this binary starts views.
-pub const CURRENT_FORMAT: u32 = 6;
+pub const CURRENT_FORMAT: u32 = SEVENTH_FORMAT;
 
 /// The body of a `ViewStart` entry: the primary's settings that affect replicated state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

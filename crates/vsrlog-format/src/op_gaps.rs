@@ -42,7 +42,7 @@ struct StoredGap {
     /// gap. Such a gap also applies to the entries that were written before it, because they must replay as they did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     renumbered_ops: Option<Range<OpNumber>>,
-    /// Whether [`OpGaps::resolve_op_if_enabled`] converts the ops that those entries name. Release 0.2.0 cannot read it.
+    /// Whether [`OpGaps::resolve_op_if_enabled`] converts the ops that those entries name. Only the gaps of earlier releases lack it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     resolves_all_ops: bool,
 }
@@ -178,12 +178,6 @@ impl OpGaps {
         ops.end = ops.start + (stored_op.0 + 1).saturating_sub(gap.next_op.0);
     }
 
-    /// Makes [`Self::resolve_op_if_enabled`] apply to the entries that the last restore has renumbered, if there are any.
-    pub fn enable_op_resolution(&mut self) {
-        let gap = self.0.last_mut().expect("add_gap precedes this call");
-        gap.resolves_all_ops = gap.renumbered_ops.as_ref().is_some_and(|ops| !ops.is_empty());
-    }
-
     /// Ends the history at `stored_op`, and returns by how much all stored ops must be raised.
     pub fn add_gap(&mut self, stored_op: OpNumber, random: u64) -> u64 {
         let restored_op = self.to_original_op(stored_op);
@@ -195,7 +189,7 @@ impl OpGaps {
             restored_op,
             next_op: first_op + shift,
             renumbered_ops: Some(first_op..first_op),
-            resolves_all_ops: false,
+            resolves_all_ops: true,
         });
         shift
     }
@@ -274,7 +268,6 @@ mod tests {
 
         let second_next_op = next_op + 2 + gaps.add_gap(next_op + 1, 0);
         gaps.record_carried_op(second_next_op + 1);
-        gaps.enable_op_resolution();
         assert_eq!(gaps.resolve_op(OpNumber(8), next_op + 1), next_op);
         assert_eq!(gaps.resolve_op_if_enabled(OpNumber(8), next_op + 1), OpNumber(8));
         assert_eq!(gaps.resolve_op_if_enabled(next_op + 2, second_next_op + 1), second_next_op);

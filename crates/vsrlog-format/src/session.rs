@@ -7,9 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use serde::de::Error;
 use serde::{Deserialize, Serialize, Serializer};
-use vsrlog_value::{ValueError, decode_value, encode_value};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::entry::EntryHeader;
@@ -110,9 +108,8 @@ struct Session {
     active_at_units: u64,
     /// The replies to the consecutive requests that end with `last_request`.
     replies: VecDeque<RetainedReply>,
-    /// The unacknowledged replies before one that was too large, in ascending order. The table's encoding must equal
-    /// that of release 0.2.0, so a checkpoint stores them in its attachment.
-    #[serde(skip)]
+    /// The unacknowledged replies before one that was too large, in ascending order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     displaced_replies: Vec<(RequestNumber, RetainedReply)>,
 }
 
@@ -164,8 +161,12 @@ pub struct SessionTable {
     /// The sum of all `SessionTick` entries.
     elapsed_units: u64,
     /// The charge of all displaced replies, which get what `reply_bytes` leaves of `max_reply_bytes`.
-    #[serde(skip)]
+    #[serde(default, skip_serializing_if = "is_zero")]
     displaced_bytes: usize,
+}
+
+fn is_zero(value: &usize) -> bool {
+    *value == 0
 }
 
 /// Why an entry does not fit the session table. No primary writes such an entry.
@@ -220,32 +221,6 @@ impl SessionTable {
             (id, Arc::new(Session { replies, displaced_replies, ..**session }))
         });
         Self { sessions: sessions.collect(), reply_bytes: 0, displaced_bytes: 0, ..*self }
-    }
-
-    /// Returns no bytes if there is no displaced reply.
-    pub fn encode_displaced_replies(&self) -> Result<Vec<u8>, ValueError> {
-        let replies: BTreeMap<_, _> = (self.sessions.iter())
-            .filter(|(_, session)| !session.displaced_replies.is_empty())
-            .map(|(id, session)| (id, &session.displaced_replies))
-            .collect();
-        if replies.is_empty() { Ok(Vec::new()) } else { encode_value(&replies, Vec::new()) }
-    }
-
-    /// Adds the result of [`encode_displaced_replies`](Self::encode_displaced_replies) to a decoded table.
-    pub fn restore_displaced_replies(&mut self, bytes: &[u8]) -> Result<(), ValueError> {
-        if bytes.is_empty() {
-            return Ok(());
-        }
-        for (id, replies) in
-            decode_value::<BTreeMap<SessionId, Vec<(RequestNumber, RetainedReply)>>>(bytes)?
-        {
-            let session = self.sessions.get_mut(&id).map(Arc::make_mut);
-            let session = session.ok_or_else(|| ValueError::custom(SessionError::Missing(id)))?;
-            self.displaced_bytes +=
-                replies.iter().map(|(_, reply)| compute_charge(&reply.2)).sum::<usize>();
-            session.displaced_replies = replies;
-        }
-        Ok(())
     }
 
     /// Ages every session by `units`.
@@ -306,7 +281,8 @@ impl SessionTable {
         }
     }
 
-    fn evict_displaced_replies(&mut self) {
+    /// Drops the replies that precede an oversized one.
+    pub fn evict_displaced_replies(&mut self) {
         for session in self.sessions.values_mut().filter(|it| !it.displaced_replies.is_empty()) {
             Arc::make_mut(session).displaced_replies = Vec::new();
         }
@@ -383,7 +359,10 @@ impl SessionTable {
     /// Returns whether `reply_bytes` is the charge of the replies, which a decoded table must be checked for.
     pub fn is_consistent(&self) -> bool {
         let replies = self.sessions.values().flat_map(|session| &session.replies);
-        self.reply_bytes == replies.map(|reply| compute_charge(&reply.2)).sum()
+        let displaced = self.sessions.values().flat_map(|session| &session.displaced_replies);
+        self.reply_bytes == replies.map(|reply| compute_charge(&reply.2)).sum::<usize>()
+            && self.displaced_bytes
+                == displaced.map(|(_, reply)| compute_charge(&reply.2)).sum::<usize>()
     }
 }
 
@@ -429,6 +408,8 @@ impl From<FirstFormatTable> for SessionTable {
 
 #[cfg(test)]
 mod tests {
+    use vsrlog_value::{decode_value, encode_value};
+
     use super::*;
     use crate::entry::{Body, Entry, EntryContent, EntryKind, LogHead};
 
@@ -483,9 +464,9 @@ mod tests {
         let original = create_table();
         let mut table: SessionTable =
             decode_value(&encode_value(&original, Vec::new()).unwrap()).unwrap();
-        table.restore_displaced_replies(&original.encode_displaced_replies().unwrap()).unwrap();
+        assert!(table.is_consistent());
         assert_eq!(find_reply(&table, 1), Some("first".into()));
         record_reply(&mut table, 4, 3, Some("fourth"));
-        assert_eq!((table.displaced_bytes, table.encode_displaced_replies()), (0, Ok(Vec::new())));
+        assert_eq!((find_reply(&table, 1), table.displaced_bytes), (None, 0));
     }
 }

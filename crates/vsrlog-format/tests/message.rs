@@ -222,6 +222,7 @@ fn create_samples() -> Vec<Message> {
         Payload::Submissions(NoFields {}, body.clone()),
         Payload::ForwardingFence(ForwardingFence { token: 1, op }),
         Payload::FenceCommitted(ForwardingFence { token: 1, op }),
+        Payload::RequestTimeMark(RequestTimeMark { timestamp: Timestamp(1) }),
         Payload::ForwardedRejection(ForwardedRejection { token: 1, reason: RejectionReason::Lost }),
         Payload::ForwardedRegistration(ForwardedRegistration { token: 1, registered }),
         Payload::Commit(Commit { op }),

@@ -28,7 +28,7 @@ use crate::retention::LogStart;
 use crate::segment::Position;
 
 /// The version of the disk format that this crate writes. It reads every earlier one.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 
 const FIRST_VERSION_WITH_SYNC_MARKERS: u32 = 3;
 

@@ -47,7 +47,7 @@ pub enum ConnectionError {
     NotFormed,
     #[error(
         "the replica waits for a peer with a common wire version, and until then its data directory stays \
-         usable by the previous binary"
+         usable by the previous binary; stop all replicas, and start them with the new binary"
     )]
     NotConverted,
     #[error("{actual} listens at {address}, expected replica {expected}")]
@@ -60,7 +60,7 @@ pub enum ConnectionError {
     PeerKeyRevoked { epoch: Epoch },
     #[error("the local key is that of a replica that was removed by epoch {epoch}")]
     OwnKeyRevoked { epoch: Epoch },
-    #[error("the peer has protocol version {0}, expected {lowest} to {highest}", lowest = PROTOCOL_VERSIONS.start(), highest = PROTOCOL_VERSIONS.end())]
+    #[error("{}", describe_version_mismatch(*.0))]
     UnsupportedVersion(u16),
     #[error("the role of the certificate does not permit this connection")]
     RoleNotPermitted,
@@ -74,6 +74,24 @@ pub enum ConnectionError {
     Closed,
     #[error("QUIC error: {0}")]
     Protocol(String),
+}
+
+fn describe_version_mismatch(peer_version: u16) -> String {
+    let (lowest, highest) = PROTOCOL_VERSIONS.into_inner();
+    let versions = match lowest == highest {
+        true => format!("version {highest}"),
+        false => format!("versions {lowest} to {highest}"),
+    };
+    let release = env!("CARGO_PKG_VERSION");
+    let step = match peer_version < lowest {
+        true => format!(
+            "stop all replicas, and then start the replicas and the clients with release {release}"
+        ),
+        false => "upgrade this program to the peer's release".to_owned(),
+    };
+    format!(
+        "the peer has wire version {peer_version}, and this program has only {versions}; {step}"
+    )
 }
 
 impl ConnectionError {

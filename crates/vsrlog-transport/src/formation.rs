@@ -53,7 +53,7 @@ pub enum FormationResponse {
     Running {
         /// Its cluster.
         cluster_id: ClusterId,
-        /// Whether it has seen that cluster start a view. A replica of release 0.2.0 always says so.
+        /// Whether it has seen that cluster start a view.
         has_started_view: bool,
     },
 }

@@ -2,9 +2,6 @@
 //!
 //! A *page* chunk holds consecutive entries, and the *root* chunk lists the pages. Pages end where
 //! the hash of an entry's chunk says so, not at fixed counts, so an insertion changes only one page.
-//!
-//! A page without entries holds a part of the *attachment*, which replicas do not compare. Release 0.2.0 copies such
-//! a page with the checkpoint, and ignores its content.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,8 +24,6 @@ const MANIFEST_VERSION: u32 = 3;
 const MEAN_PAGE_ENTRIES: u16 = 1024;
 /// An encoded entry takes at most 55 bytes.
 const MAX_PAGE_ENTRIES: usize = MAX_CHUNK_SIZE / 64;
-/// The encoding of a page without entries. A part of the attachment follows it.
-const EMPTY_PAGE: &[u8] = &[0];
 
 /// A namespace of keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,8 +51,6 @@ pub struct Manifest {
     pub history: Arc<HistoryRoot>,
     /// The root and the pages, once the manifest is stored.
     pub(super) own_chunks: Vec<ChunkId>,
-    /// The pages that hold the attachment.
-    pub(super) attachment_pages: Vec<ChunkId>,
     pub(super) section_digests: SectionDigests,
     /// Zero until the manifest is stored.
     digest: u64,
@@ -67,15 +60,13 @@ impl Manifest {
     /// Reads the manifest whose root chunk is `root`.
     pub fn load_from(store: &dyn ChunkStore, root: ChunkId) -> Result<Self, CheckpointError> {
         let (mut own_chunks, history, section_digests) = Self::load_root(store, root)?;
-        let (mut entries, mut attachment_pages) = (BTreeMap::new(), Vec::new());
+        let mut entries = BTreeMap::new();
         for &id in &own_chunks {
-            let page = decode_chunk::<Page>(&read_pinned_bytes(store, id)?, id)?;
-            attachment_pages.extend(page.is_empty().then_some(id));
-            entries.extend(page);
+            // Bytes can follow the empty list of a page of release 0230f188. They are replies to clients of that release.
+            entries.extend(decode_chunk::<Page>(&read_pinned_bytes(store, id)?, id)?);
         }
         own_chunks.push(root);
-        let mut manifest =
-            Self { entries, history, own_chunks, attachment_pages, section_digests, digest: 0 };
+        let mut manifest = Self { entries, history, own_chunks, section_digests, digest: 0 };
         manifest.digest = manifest.compute_digest(root)?;
         check_sizes(manifest.iter_chunks(), root)?;
         Ok(manifest)
@@ -134,7 +125,6 @@ impl Manifest {
             .flat_map(|page| page.chunks(MAX_PAGE_ENTRIES))
             .map(|page| store_pinned_bytes(store, encode_value(page)?.into()))
             .collect::<Result<_, _>>()?;
-        self.own_chunks.extend(&self.attachment_pages);
         let root = store_pinned_bytes(store, self.encode_root(&self.own_chunks)?.into())?;
         self.own_chunks.push(root);
         self.digest = self.compute_digest(root)?;
@@ -149,31 +139,6 @@ impl Manifest {
         } else {
             encode_value(&(FIRST_MANIFEST_VERSION, pages))
         }
-    }
-
-    /// Replaces the attachment with `bytes`. Empty ones take no page.
-    ///
-    /// Without a section digest, replicas compare the root, which lists every page. Such a manifest gets no attachment.
-    pub(super) fn write_attachment(
-        &mut self,
-        store: &dyn ChunkStore,
-        bytes: &[u8],
-    ) -> Result<(), CheckpointError> {
-        let bytes = if self.section_digests.is_empty() { &[] } else { bytes };
-        self.attachment_pages = (bytes.chunks(MAX_CHUNK_SIZE - EMPTY_PAGE.len()))
-            .map(|part| store_pinned_bytes(store, [EMPTY_PAGE, part].concat().into()))
-            .collect::<Result<_, _>>()?;
-        Ok(())
-    }
-
-    /// Reads the bytes that are stored with the manifest, and that replicas do not compare.
-    #[doc(hidden)]
-    pub fn read_attachment(&self, store: &dyn ChunkStore) -> Result<Vec<u8>, CheckpointError> {
-        let mut bytes = Vec::new();
-        for &id in &self.attachment_pages {
-            bytes.extend_from_slice(&read_pinned_bytes(store, id)?[EMPTY_PAGE.len()..]);
-        }
-        Ok(bytes)
     }
 
     /// Iterates over every chunk of the checkpoint, those of the manifest included, but not

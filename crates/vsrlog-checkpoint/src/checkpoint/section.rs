@@ -84,12 +84,6 @@ impl CheckpointWriter<'_> {
         Ok(())
     }
 
-    /// Sets the [attachment](super::manifest), which replicas do not compare.
-    #[doc(hidden)]
-    pub fn set_attachment(&mut self, bytes: Vec<u8>) {
-        self.attachment = bytes;
-    }
-
     /// Makes replicas compare `digest` instead of the bytes of `section`, until that is written again.
     #[doc(hidden)]
     pub fn set_section_digest(&mut self, section: Section, digest: u64) {

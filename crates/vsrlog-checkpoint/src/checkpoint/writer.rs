@@ -68,7 +68,6 @@ pub struct CheckpointWriter<'a> {
     /// The digests of the value that `write_value` has written.
     pub(super) value_digests: Option<StateDigests>,
     /// It is stored last, because the comparison decides whether the checkpoint can have one.
-    pub(super) attachment: Vec<u8>,
     /// The keys that only one snapshot may change, and the chunks that it has left there.
     reservations: Vec<(RangeInclusive<u128>, ChunkIds)>,
 }
@@ -89,10 +88,9 @@ impl<'a> CheckpointWriter<'a> {
             manifest: Manifest::clone(&previous.manifest),
             history,
             format: CURRENT_FORMAT,
-            // It is exact for a `ValueWithoutOrder`, and gives the digest that release 0.2.0 compares.
+            // It is exact for a `ValueWithoutOrder`, and gives the digest that earlier checkpoints have.
             comparison: StateComparison::UnorderedValue,
             value_digests: None,
-            attachment: Vec::new(),
             reservations: Vec::new(),
         }
     }
@@ -203,7 +201,6 @@ impl<'a> CheckpointWriter<'a> {
         self.reservations.iter().try_for_each(|(keys, ids)| self.check_reservation(keys, ids))?;
         let store = Arc::clone(&self.previous.store);
         self.apply_comparison();
-        self.manifest.write_attachment(&*store, &self.attachment)?;
         self.manifest.history = self.history.finish_history()?;
         let root = self.manifest.save_to(&*store)?;
         store.sync_chunks()?;

@@ -61,10 +61,6 @@ impl Client {
                         ClientError::Call(_)
                         | ClientError::Operator(OperatorError::NotPrimary { .. }),
                     ) => {}
-                    // Release 0.2.0 checks the role before it decodes the command.
-                    Err(ClientError::Operator(OperatorError::NotPermitted)) => {
-                        return Err(OperatorError::InvalidEncoding.into());
-                    }
                     Err(error) => return Err(error),
                 }
             }

@@ -1,7 +1,7 @@
 //! Passes each command of an operator to the part that executes it.
 
 use vsrlog_format::entry::Body;
-use vsrlog_format::message::{ForwardingFence, Payload, RejectionReason, StatusQuery};
+use vsrlog_format::message::{Payload, RejectionReason, RequestTimeMark, StatusQuery};
 use vsrlog_format::operator::{
     OperatorCommand, OperatorError, OperatorReply, OperatorResult, decode_command, encode_result,
 };
@@ -19,10 +19,10 @@ impl Replica {
     ) {
         let result = match decode_command(command.get_bytes()) {
             Ok(OperatorCommand::MarkTime(timestamp)) if self.consensus.is_backup() => {
-                let request = ForwardingFence::new_mark_request(timestamp);
+                let request = RequestTimeMark { timestamp };
                 self.send_to_replica(
                     self.consensus.get_primary(),
-                    Payload::ForwardingFence(request),
+                    Payload::RequestTimeMark(request),
                 );
                 Ok(OperatorReply::MarkTime)
             }

@@ -33,7 +33,7 @@ use vsrlog_checkpoint::checkpoint::{
 };
 use vsrlog_checkpoint::checkpoint::{ChunkId, ChunkStore, Manifest};
 use vsrlog_format::entry::{Entry, EntryBody, EntryHeader, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
-use vsrlog_format::format::{FIRST_FORMAT, SIXTH_FORMAT};
+use vsrlog_format::format::{FIRST_FORMAT, SEVENTH_FORMAT, SIXTH_FORMAT};
 use vsrlog_format::message::{RejectionReason, ReplyMark};
 use vsrlog_format::op_gaps::{NO_GAPS, OpGaps};
 use vsrlog_format::quorum::{INITIAL_VERSION, Membership};
@@ -513,13 +513,15 @@ impl<S: StateMachine> Executor<S> {
         self.has_uncaptured_deletion =
             self.has_uncaptured_deletion || is_deletion(S::frees_space, context.caller, request);
         let stored_checksum = (self.state.format != FIRST_FORMAT).then_some(request_checksum);
-        // Replicas do not compare the retained replies of a typed state, so this may differ from release 0.2.0.
         let retained_reply = match is_too_large {
             true => (self.state.has_typed_replies && find_reply_value(request, &reply).is_some())
                 .then(|| encode_oversized_reply_error().into()),
             false => Some(reply),
         };
         self.state.sessions.record_reply(header, stored_checksum, retained_reply);
+        if is_too_large && self.state.format < SEVENTH_FORMAT {
+            self.state.sessions.evict_displaced_replies();
+        }
         if let Some(client) = client.filter(|_| is_too_large) {
             let (session, number) = (header.session, header.request_number);
             self.repeat_reply(Retry { client, session, number }, emit);

@@ -99,12 +99,6 @@ impl Rebase {
         Some(StoredReplyMark { op: mark.op + self.shift, manifest_hash, ..*mark })
     }
 
-    /// Enables [`ApplyContext::resolve_op_if_enabled`](crate::state_machine::ApplyContext::resolve_op_if_enabled) for the
-    /// converted entries that got new ops. If there are any, release 0.2.0 cannot read the new checkpoint.
-    pub fn enable_op_resolution(&mut self) {
-        self.state.op_gaps.enable_op_resolution();
-    }
-
     /// Returns the version of the state machine that is active after the converted entries.
     pub fn get_active_version(&self) -> u32 {
         self.version.max(INITIAL_VERSION)

@@ -102,10 +102,6 @@ impl ExecutorState {
         if self.format != FIRST_FORMAT || self.op_gaps.find_last().is_some() {
             writer.set_format(CURRENT_FORMAT);
             writer.write_section(Section::Executor, self)?;
-            if self.format >= SIXTH_FORMAT {
-                let replies = self.sessions.encode_displaced_replies();
-                writer.set_attachment(replies.map_err(CheckpointError::from_cause)?);
-            }
             if self.has_typed_replies {
                 writer.set_section_digest(Section::Executor, self.compute_digest()?);
             }
@@ -125,13 +121,7 @@ impl ExecutorState {
 
     pub(super) fn read_from(checkpoint: &Checkpoint) -> Result<Self, CheckpointError> {
         if !checkpoint.has_first_format(Section::Executor) {
-            let mut state: Self = checkpoint.read_section(Section::Executor)?;
-            let replies = checkpoint.manifest.read_attachment(&*checkpoint.store)?;
-            state
-                .sessions
-                .restore_displaced_replies(&replies)
-                .map_err(CheckpointError::from_cause)?;
-            return Ok(state);
+            return checkpoint.read_section(Section::Executor);
         }
         let state: FirstFormatState = checkpoint.read_section(Section::Executor)?;
         Ok(Self {
@@ -214,35 +204,12 @@ mod tests {
     }
 
     #[test]
-    fn checkpoint_keeps_the_reply_before_an_oversized_one_without_changing_its_digest() {
+    fn checkpoint_keeps_the_reply_before_an_oversized_one() {
         let initial = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
         for (size, has_value) in [(0, true), (10, false), (3 << 20, true), (3 << 20, false)] {
             let reply = Bytes::from(vec![7; size]);
-            let state = create_state(&reply);
-            let checkpoint = write_checkpoint(&initial, &state, has_value);
-            if has_value {
-                assert!(find_first_reply(&checkpoint) == Some(reply), "size={size}");
-            }
-
-            // This is the state of release 0.2.0, which discards that reply.
-            let earlier_state = checkpoint.read_section(Section::Executor).unwrap();
-            let earlier_checkpoint = write_checkpoint(&checkpoint, &earlier_state, has_value);
-            assert_eq!(find_first_reply(&earlier_checkpoint), None);
-            assert_eq!(checkpoint.manifest.get_digest(), earlier_checkpoint.manifest.get_digest());
+            let checkpoint = write_checkpoint(&initial, &create_state(&reply), has_value);
+            assert!(find_first_reply(&checkpoint) == Some(reply), "size={size}");
         }
-    }
-
-    /// An open bug: release 0.2.0 compares every page of a checkpoint without a value, so that has no attachment.
-    #[test]
-    #[should_panic(expected = "the checkpoint omits the first reply")]
-    fn checkpoint_without_a_value_keeps_the_reply_before_an_oversized_one() {
-        let initial = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
-        let reply = Bytes::from_static(b"first");
-        let checkpoint = write_checkpoint(&initial, &create_state(&reply), false);
-        assert_eq!(
-            find_first_reply(&checkpoint),
-            Some(reply),
-            "the checkpoint omits the first reply"
-        );
     }
 }

@@ -287,6 +287,7 @@ define_commands! {
         ForwardedRegistration = 54,
         Commit = 55,
         PrefetchResult = 59,
+        RequestTimeMark = 49,
         Register = 64,
         CloseSession = 66,
         RequestStatus = 68,

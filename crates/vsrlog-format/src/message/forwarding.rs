@@ -19,21 +19,16 @@ define_wire_struct! {
     ForwardingFence {
         /// The last token that was forwarded before the fence.
         token: u64,
-        /// In the answer, an op that covers those entries. Otherwise zero, except in [`ForwardingFence::new_mark_request`].
+        /// In the answer, an op that covers those entries. Otherwise zero.
         op: OpNumber,
     }
 }
 
-impl ForwardingFence {
-    /// Returns a backup's request for a `TimeMark` entry at `timestamp`. Release 0.2.0 would refuse a new command. It takes
-    /// this one for a fence, whose answer the backup ignores because it has not used the token.
-    pub fn new_mark_request(timestamp: Timestamp) -> Self {
-        Self { token: u64::MAX, op: OpNumber(timestamp.0) }
-    }
-
-    /// Returns the argument of [`ForwardingFence::new_mark_request`], unless this is an ordinary fence.
-    pub fn find_mark_time(self) -> Option<Timestamp> {
-        (self.token == u64::MAX).then_some(Timestamp(self.op.0))
+define_wire_struct! {
+    /// Passes a client's request for a `TimeMark` entry from a backup to the primary. It has no answer.
+    RequestTimeMark {
+        /// The log time that the entry must reach.
+        timestamp: Timestamp,
     }
 }
 

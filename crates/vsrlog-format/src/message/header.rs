@@ -9,11 +9,11 @@ use crate::entry::{ENTRY_HEADER_SIZE, MAX_PAYLOAD_SIZE};
 use crate::types::{Checksum, ClusterId, Epoch, ReplicaId, View};
 
 /// The newest version of the wire format and of the protocol.
-pub const PROTOCOL_VERSION: u16 = 5;
+pub const PROTOCOL_VERSION: u16 = 6;
 
 /// The versions that the codec encodes and decodes. A connection uses the highest that both of its ends have. A release
-/// must keep the newest version of the previous release, so that it can be deployed by a rolling upgrade.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 5..=PROTOCOL_VERSION;
+/// can be deployed by a rolling upgrade only if it keeps the newest version of the previous release.
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 6..=PROTOCOL_VERSION;
 
 /// The size of an encoded [`Header`] in bytes.
 pub const HEADER_SIZE: usize = 128;

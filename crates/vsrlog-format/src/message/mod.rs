@@ -86,6 +86,7 @@ pub enum Payload {
     Submissions(NoFields, Body),
     ForwardingFence(ForwardingFence),
     FenceCommitted(ForwardingFence),
+    RequestTimeMark(RequestTimeMark),
     ForwardedRejection(ForwardedRejection),
     ForwardedRegistration(ForwardedRegistration),
     ValidationQuery(ValidationQuery, Body),
@@ -183,6 +184,7 @@ impl Payload {
             Self::PrepareOk(_)
             | Self::Commit(_)
             | Self::FenceCommitted(_)
+            | Self::RequestTimeMark(_)
             | Self::ForwardedRejection(_)
             | Self::ForwardedRegistration(_)
             | Self::ValidationResult(..)

@@ -141,7 +141,7 @@ fn history_larger_than_a_block_is_stored_and_trimmed_once_committed() {
 
 /// A change of this checksum is a change of the disk format, and needs a new `FORMAT_VERSION`.
 #[test]
-fn format_version_4_has_fixed_bytes() {
+fn format_version_5_has_fixed_bytes() {
     let mut fixture = Fixture::new(create_options());
     fixture.save_view(2);
     fixture.append_entries(1, &[0, 0, 0]);

@@ -33,7 +33,7 @@ const CLOSE_SLOW_READER: u32 = 4;
 const CLOSE_DUPLICATE_REPLICA: u32 = 5;
 const CLOSE_NOT_FORMED: u32 = 6;
 const CLOSE_NOT_CONVERTED: u32 = 7;
-/// Says that the closer has not seen its cluster start a view. Release 0.2.0 neither sends nor reads it.
+/// Says that the closer has not seen its cluster start a view.
 const FIRST_VIEW_FLAG: u8 = 1;
 
 /// The QUIC error codes that carry a TLS alert.

@@ -1,6 +1,4 @@
 //! Exchanges the records of [`ReplicaKeys`] on the hello's stream, after the hello.
-//!
-//! Release 0.2.0 neither writes nor reads that part of the stream.
 
 use super::hello::get_hello_stream;
 use crate::revocation::{KEY_RECORD_SIZE, ReplicaKeys};

@@ -31,8 +31,12 @@ fn release_without_a_common_version_is_told_the_supported_ones() {
     let (lowest, highest) = PROTOCOL_VERSIONS.into_inner();
     let expected = [&lowest.to_le_bytes()[..], &cluster.id.0, &highest.to_le_bytes()].concat();
     // The hello of version 4 has no highest version.
-    for hello in [[&[4, 0][..], &cluster.id.0, &[]], [&next_version, &cluster.id.0, &next_version]]
-    {
+    let hellos = [
+        [&[4, 0][..], &cluster.id.0, &[]],
+        [&[5, 0], &cluster.id.0, &[5, 0]],
+        [&next_version, &cluster.id.0, &next_version],
+    ];
+    for hello in hellos {
         let mut client =
             RawClient::connect_with_hello(&cluster, replica.get_address(), CLIENT_ROUTE, &hello);
 

@@ -18,7 +18,9 @@ use super::contents::ChunkGenerations;
 use super::executables::Executables;
 
 /// Starts the file. The checksum of this line and the content, and then the content, follow.
-const FORMAT_LINE: &[u8; 16] = b"vsrlog backup 4\n";
+const FORMAT_LINE: &[u8; 16] = b"vsrlog backup 5\n";
+/// This format has the same fields, and only data that release 0.2.0 can restore.
+const FOURTH_FORMAT_LINE: &[u8; 16] = b"vsrlog backup 4\n";
 /// This format ends before `reply_marks`.
 const THIRD_FORMAT_LINE: &[u8; 16] = b"vsrlog backup 3\n";
 /// These formats end after `log_ranges`, and their checksum covers only the content.
@@ -28,7 +30,7 @@ const OLD_FORMAT_LINES: [&[u8; 16]; 2] = [b"vsrlog backup 1\n", b"vsrlog backup 
 pub(super) enum DecodeError {
     #[error("its checksum does not match; `backup create --repair` starts a new catalog")]
     Damaged,
-    #[error("its format is unknown, expected version 1 to 4")]
+    #[error("its format is unknown, expected version 1 to 5")]
     UnknownFormat,
 }
 
@@ -116,7 +118,9 @@ impl Catalog {
                 // A zero byte encodes an empty list.
                 postcard::from_bytes(&[content, &[0, 0]].concat()).ok()
             } else {
-                postcard::from_bytes(content).ok().filter(|_| line == FORMAT_LINE)
+                postcard::from_bytes(content)
+                    .ok()
+                    .filter(|_| [FORMAT_LINE, FOURTH_FORMAT_LINE].contains(&line))
             };
         catalog.ok_or(DecodeError::UnknownFormat)
     }

@@ -11,7 +11,6 @@ use std::sync::Arc;
 
 use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkStore};
 use vsrlog_checkpoint::history_store::{SegmentId, TieredStore};
-use vsrlog_client::plain_log::format::{Request, encode_message};
 use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
 use vsrlog_executor::executor::Rebase;
 use vsrlog_format::entry::{EntryKind, EntryRange, LogHead};
@@ -381,13 +380,7 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
         }
         let mut rebase = Rebase::new(chunks, checkpoint, common_op, random)?;
         let mut last_executed_op = OpNumber(0);
-        // A recorded executable may be of release 0.2.0, which must then run the replay. So only a request that needs
-        // the resolution may exclude that release.
-        let mut needs_op_resolution = *self.executables == Executables::default();
         let log = log.inspect(|entries| {
-            needs_op_resolution |= (entries.iter().flat_map(|range| range.iter())).any(|entry| {
-                entry.get_header().op > common_op && may_contain_expected_position(entry.get_body())
-            });
             let headers =
                 entries.iter().flat_map(|range| range.iter()).map(|entry| entry.get_header());
             let ops = headers
@@ -396,9 +389,6 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
             last_executed_op = ops.fold(last_executed_op, OpNumber::max);
         });
         let head = targets.write_log(log, checkpoint.head, &mut rebase, &progress)?;
-        if needs_op_resolution {
-            rebase.enable_op_resolution();
-        }
         let mut rebased = CheckpointDescriptor::default();
         for (storage, _) in &targets.0 {
             rebased = rebase.write_checkpoint(storage.chunks.clone())?;
@@ -444,14 +434,6 @@ pub(crate) fn write_initial_directory(
     targets.perform_write(&WriteOperation::ResetLog(rebase.start_log(None)))?;
     targets.perform_write(&WriteOperation::SaveCheckpoint(rebase.write_checkpoint(chunks)?))?;
     targets.finish_directories(create_membership(config, &[], Epoch(1))?, DurableState::default())
-}
-
-/// Returns whether `request` may be a conditional append of the plain log, also inside a request of a wrapper.
-fn may_contain_expected_position(request: &[u8]) -> bool {
-    let message = encode_message(&Request::AppendAfter(None), &[]);
-    // The last byte is the tag of the option.
-    let prefix = [&message[..message.len() - 1], &[1]].concat();
-    request.windows(prefix.len()).any(|window| window == prefix)
 }
 
 fn create_membership(
@@ -647,17 +629,6 @@ mod tests {
 
     use super::super::sources::create_reader;
     use super::*;
-
-    #[test]
-    fn conditional_append_is_found_inside_the_request_of_a_wrapper() {
-        let position = Some(OpNumber(5).into());
-        for (request, expected) in
-            [(Request::AppendAfter(position), true), (Request::Append, false)]
-        {
-            let bytes = [b"wrapper", &encode_message(&request, b"records")[..]].concat();
-            assert_eq!(may_contain_expected_position(&bytes), expected);
-        }
-    }
 
     #[test]
     fn unmount_during_a_restore_fails_it_and_leaves_the_mount_point_empty() {

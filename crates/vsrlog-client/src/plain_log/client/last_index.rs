@@ -1,8 +1,8 @@
 //! The last position of a log whose last append precedes state format 4.
 //!
 //! The state lacks the record count of such an op, so the log compares and reports its last record with index 0.
-//! Logged requests must keep their results, and all releases in a cluster must agree on them. So the client counts the
-//! records of that op, and converts the positions in its requests and replies.
+//! Logged requests must keep their results. So the client counts the records of that op, and converts the positions in
+//! its requests and replies.
 
 use std::sync::{Arc, OnceLock};
 
@@ -10,7 +10,7 @@ use vsrlog_client_core::CallError;
 
 use super::reads::{decode_last_position, read_records};
 use crate::client::{Client, ClientError, Position};
-use crate::plain_log::format::{Query, Response, decode_message, encode_message};
+use crate::plain_log::format::{Query, encode_message};
 
 const PAGE_RECORD_COUNT: usize = 1 << 16;
 
@@ -30,10 +30,7 @@ impl LastIndex {
             return Ok(());
         }
         let reply = client.read(encode_message(&Query::FindUncountedPosition, &[])).await?.body;
-        // Release 0.2.0 lacks the query, so the next call asks again.
-        if !matches!(decode_message(&reply), Some((Response::Malformed, _))) {
-            let _ = self.0.set(find_last_record(client, decode_last_position(&reply)?).await?);
-        }
+        let _ = self.0.set(find_last_record(client, decode_last_position(&reply)?).await?);
         Ok(())
     }
 
