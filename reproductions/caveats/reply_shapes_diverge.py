@@ -1,35 +1,35 @@
 """A correct typed service replies with a hashed collection that is serialized as a list.
 
 Every replica must keep answering. A case is SHAPE:SIZE. CONTROL=1 uses the shape `rows`.
-With MIXED=1, replica 2 runs release 0.2.0. Needs reply_services.rs.
+Needs reply_services.rs.
 """
 
 import json
 import os
+import signal
 import time
 
 from fixture import IS_CONTROL, Cluster, ProductFault, check_cases, run_test
 
 NEW_PROGRAM = os.path.join(os.environ["EXAMPLE_DIR"], "reply_services")
-OLD_PROGRAM = os.path.join(os.environ["RELEASES_DIR"], "e037aad9", "reply_services")
 
 
-def check_replies(case):
+def check_replies(case, programs=(NEW_PROGRAM,)):
+    """Run the cluster with each of programs in turn, and submit 100 requests to each."""
     shape, size = case.split(":")
-    first_program = OLD_PROGRAM if os.environ.get("MIXED") else NEW_PROGRAM
-    cluster = Cluster(f"{shape}-{size}", first_program, SERVICE="shapes").create_files(3)
-    cluster.start_replica(2)
-    cluster.program = NEW_PROGRAM
-    cluster.start_replicas([0, 1]).wait_until_ready()
+    cluster = Cluster(f"{shape}-{size}", programs[0], SERVICE="shapes").create_files(3)
     request = json.dumps(["rows" if IS_CONTROL else shape, int(size)])
-    cluster.run_command("submit", *[request] * 100, check=False)
+    for cluster.program in programs:
+        cluster.stop_replicas(cluster.replicas, signal.SIGTERM)
+        cluster.start_replicas(range(3)).wait_until_ready()
+        cluster.run_command("submit", *[request] * 100, check=False)
     time.sleep(2)
     counts = [cluster.read_from(replica, VSRLOG_TIMEOUT_MS="3000") for replica in range(3)]
     log_lines = [line for replica in range(3) for line in cluster.read_log(replica).splitlines()]
     reports = [line for line in log_lines if "diverge" in line or "determinis" in line]
     print(case, counts, len(log_lines), "log lines", *reports[-1:])
     cluster.delete_files()
-    if counts != ["100"] * 3:
+    if counts != [str(100 * len(programs))] * 3:
         raise ProductFault(f"the replicas answer {counts}")
     return f"the replicas answer {counts}"
 

@@ -1,4 +1,4 @@
-"""A reply has a listed `HashSet` with a fixed seed, whose decoding has a random seed, and one replica runs release 0.2.0.
+"""A reply has a listed `HashSet` with a fixed seed, whose decoding has a random seed, before and after an upgrade from 0.2.0.
 
 Every process gives the same bytes. CONTROL=1 replies with a list. Needs reply_services.rs, also as built with release 0.2.0.
 """
@@ -6,7 +6,8 @@ Every process gives the same bytes. CONTROL=1 replies with a list. Needs reply_s
 import os
 
 from fixture import run_test
-from reply_shapes_diverge import check_replies
+from reply_shapes_diverge import NEW_PROGRAM, check_replies
 
-os.environ["MIXED"] = "1"
-run_test(lambda: check_replies("seeded:5"), "three equal answers")
+OLD_PROGRAM = os.path.join(os.environ["RELEASES_DIR"], "e037aad9", "reply_services")
+
+run_test(lambda: check_replies("seeded:5", [OLD_PROGRAM, NEW_PROGRAM]), "three equal answers")

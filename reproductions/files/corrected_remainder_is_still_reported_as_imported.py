@@ -1,15 +1,14 @@
 """Three further triggers of break-import-7. The second file omits the paid row, and has a corrected row that equals it.
 CONTROL=1 keeps the paid row."""
 
-from files_support import IS_CONTROL, Ledger, report_failure, run_reproduction
-from upgrade_support import NEW_BINARY, OLD_BINARY
+from files_support import IS_CONTROL, report_failure, run_reproduction
+from upgrade_support import OldLedger
 
 HEADER = "invoice,from,to,amount\n"
 CASES = [
-    ("old", OLD_BINARY, HEADER, "7001,1,2,100\n", "7002,1,22,100\n", "7002,1,2,100\n"),
+    ("old", HEADER, "7001,1,2,100\n", "7002,1,22,100\n", "7002,1,2,100\n"),
     (
         "appended",
-        NEW_BINARY,
         HEADER,
         "7001,1,2,100\n",
         "7002,1,22,100\n",
@@ -17,7 +16,6 @@ CASES = [
     ),
     (
         "no-invoice",
-        NEW_BINARY,
         "from,to,amount\n",
         "1,2,100\n",
         "1,22,100\n1,33,5\n",
@@ -27,11 +25,12 @@ CASES = [
 
 
 def main():
-    ledger, failures = Ledger([1, 2, 3]), []
-    for name, binary, header, paid_row, declined_rows, corrected_rows in CASES:
-        [balance], ledger.binary = ledger.get_balances(2), binary
+    ledger, failures = OldLedger([1, 2, 3]), []
+    for name, header, paid_row, declined_rows, corrected_rows in CASES:
+        [balance] = ledger.get_balances(2)
         ledger.import_text("transfers", header + paid_row + declined_rows, "--name", name)
-        ledger.binary = NEW_BINARY
+        if name == "old":
+            ledger.upgrade_replicas()
         result = ledger.import_text(
             "transfers", header + paid_row * IS_CONTROL + corrected_rows, "--name", name
         )

@@ -2,14 +2,14 @@
 the next correction is refused for 30 days as "an unfinished import". CONTROL=1 omits the wrong clocks."""
 
 from files_support import IS_CONTROL, report_failure, run_reproduction
-from upgrade_support import NEW_BINARY, OldLedger
+from upgrade_support import INTERMEDIATE_BINARY, OldLedger
 
 OPTIONS = ("--name", "migration", "--against", 1)
 
 
 def main() -> str:
     ledger = OldLedger([1, 2, 3])
-    ledger.binary = NEW_BINARY
+    ledger.binary = INTERMEDIATE_BINARY
     ledger.move_time(0 if IS_CONTROL else 30 * 86400)
     for account_id in (33, 34):
         ledger.import_text("balances", f"account,balance\n2,5\n{account_id},7\n", *OPTIONS)

@@ -2,12 +2,12 @@
 next correction is refused for 30 days as "an unfinished import". CONTROL=1 omits the wrong clocks."""
 
 from files_support import IS_CONTROL, report_failure, run_reproduction
-from upgrade_support import NEW_BINARY, OldLedger
+from upgrade_support import INTERMEDIATE_BINARY, OldLedger
 
 
 def main():
     ledger = OldLedger([1, 2, 3])
-    ledger.binary = NEW_BINARY
+    ledger.binary = INTERMEDIATE_BINARY
     ledger.move_time(0 if IS_CONTROL else 30 * 86400)
     for payee in (33, 34):
         ledger.import_text("transfers", f"from,to,amount\n1,2,5\n1,{payee},7\n", "--name", "rent")

@@ -1,19 +1,20 @@
 """files-17 for a name that release 0.2.0 began: a file with only the declined row pays nothing and exits with 0.
 CONTROL=1 begins the name with the new command."""
 
-from files_support import IS_CONTROL, Ledger, report_failure, run_reproduction
-from upgrade_support import NEW_BINARY, OLD_BINARY
+from files_support import IS_CONTROL, report_failure, run_reproduction
+from upgrade_support import OldLedger
 
 
 def main():
-    ledger = Ledger([1, 2])
+    ledger = OldLedger([1, 2])
     ledger.run_checked("create-account", 6, "--no-overdraft")
     ledger.run_checked("transfer", "--from", 1, "--to", 6, "--amount", 100)
-    ledger.binary = NEW_BINARY if IS_CONTROL else OLD_BINARY
+    if IS_CONTROL:
+        ledger.upgrade_replicas()
     ledger.import_text(
         "transfers", "invoice,from,to,amount\nA,6,2,100\nB,6,2,100\n", "--name", "rent"
     )
-    ledger.binary = NEW_BINARY
+    ledger.upgrade_replicas()
     ledger.run_checked("transfer", "--from", 1, "--to", 6, "--amount", 100)
     result = ledger.import_text(
         "transfers", "invoice,from,to,amount\nB,6,2,100\n", "--name", "rent"

@@ -7,7 +7,8 @@ from files_support import Ledger
 NEW_BIN_DIRECTORY = os.environ.get("BIN_DIR", "target/release")
 OLD_BIN_DIRECTORY = os.path.join(os.environ["RELEASES_DIR"], "e037aad9")
 NEW_BINARY = os.path.realpath(os.path.join(NEW_BIN_DIRECTORY, "fernhollow"))
-OLD_BINARY = os.path.realpath(os.path.join(OLD_BIN_DIRECTORY, "fernhollow"))
+# Its commands work on replicas of 0.2.0, and begin their imports without a guard there.
+INTERMEDIATE_BINARY = os.path.join(os.environ["RELEASES_DIR"], "0230f188", "fernhollow")
 
 
 class OldLedger(Ledger):
@@ -18,11 +19,10 @@ class OldLedger(Ledger):
         finally:
             os.environ["BIN_DIR"] = NEW_BIN_DIRECTORY
 
-    def upgrade_replicas(self, replicas=None):
-        self.binary = NEW_BINARY
-        for replica in range(self.replica_count) if replicas is None else replicas:
-            process = self.processes.pop(replica)
+    def upgrade_replicas(self):
+        for process in self.processes.values():
             process.terminate()
+        for process in self.processes.values():
             process.wait()
-            self.start_replica(replica)
-            self.wait_until_ready()
+        self.binary = NEW_BINARY
+        self.start_replicas()

@@ -4,6 +4,7 @@ A command that is refused for that reason must change nothing. CONTROL=1 starts 
 """
 
 import json
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -17,8 +18,9 @@ def has_limits(usage, value):
 
 
 def main():
-    cluster = Cluster(7400, STORAGE_SETTINGS)
-    cluster.start_replicas() if IS_CONTROL else start_upgraded_majority(cluster)
+    cluster = Cluster(7400, STORAGE_SETTINGS) if IS_CONTROL else start_upgraded_majority()
+    if IS_CONTROL:
+        cluster.start_replicas()
     time.sleep(3)
     for value in range(1, 61):
         options = [
@@ -46,19 +48,17 @@ def main():
     return "all changes took effect"
 
 
-def start_upgraded_majority(cluster):
+def start_upgraded_majority():
     """Runs release 0.2.0, and then upgrades two replicas while the third is down."""
-    import os
-
-    binary, cluster.binary = (
-        cluster.binary,
-        os.path.join(os.environ["RELEASES_DIR"], "e037aad9", "fernhollow"),
-    )
+    binary = os.path.join(os.environ["BIN_DIR"], "fernhollow")
+    os.environ["BIN_DIR"] = os.path.join(os.environ["RELEASES_DIR"], "e037aad9")
+    cluster = Cluster(7400, STORAGE_SETTINGS)
     cluster.start_replicas()
     cluster.kill_replicas()
     cluster.binary = binary
     for replica in (0, 1):
         cluster.start_replica(replica)
+    return cluster
 
 
 run_reproduction(main)

@@ -1,4 +1,4 @@
-"""A rolling upgrade from release 0.2.0 must not take a shared directory archive from the other replicas.
+"""An upgrade from release 0.2.0 must not take a shared directory archive from the other replicas.
 
 Each replica has its own user and group id, as `useradd --system` gives on three machines. They share an archive with mode
 0777 and a umask of 0. After the upgrade, replica 0 stops, and a client reads the log from the other two.
@@ -71,12 +71,12 @@ def run_scenario(directory):
     if not wait_until(lambda: not list(cluster.directory.glob("*/history/*/000000000000")), 30):
         raise SetupError("the replicas have not freed segment 0")
 
+    cluster.stop_replicas()
     if not IS_CONTROL:
         cluster.use_current_release()
     for replica_id in range(3):
-        cluster.stop_replicas(replica_id)
         start_replica(cluster, replica_id)
-        cluster.wait_until_ready()
+    cluster.wait_until_ready()
     expected += append_records(cluster)
     cluster.stop_replicas(0)
     result = cluster.run_command("tail", "--timeout-ms", 20_000)

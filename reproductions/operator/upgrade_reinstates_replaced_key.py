@@ -1,11 +1,11 @@
-"""A rolling upgrade from release 0.2.0 must not stop a ready voter that once replaced its key.
+"""An upgrade from release 0.2.0 must not stop a ready voter that once replaced its key.
 
 1. Replica 2 gets new keys from `certificate issue` within one epoch, which CONTROL=1 omits.
-2. It stops, and the current release removes it.
+2. It stops, and release 0230f188 removes it.
 3. Release 0.2.0 adds it again with its id. It keeps its last key, because `authority.key` is
    absent.
-4. The replicas are upgraded one at a time.
-Expected: all replicas are ready after each restart.
+4. The replicas are upgraded.
+Expected: all replicas are ready.
 """
 
 import os
@@ -16,6 +16,7 @@ from pathlib import Path
 from cluster_support import IS_CONTROL, Cluster, ProductFault, SetupError, run_script, wait_until
 
 OLD_BINARY = str(Path(os.environ["RELEASES_DIR"]) / "e037aad9" / "vsrlog")
+REVOKING_BINARY = str(Path(os.environ["RELEASES_DIR"]) / "0230f188" / "vsrlog")
 KEY_RECORD_SIZE = 41
 CHECKSUM_SIZE = 32
 
@@ -42,6 +43,7 @@ def replace_key(cluster):
 
 def run_scenario(directory):
     cluster = Cluster(directory / "cluster", "vsrlog", 7400)
+    cluster.binary = REVOKING_BINARY
     cluster.create_files(3)
     first_config = cluster.config_path.read_text()
     cluster.start_replicas(0, 1, 2)
@@ -67,13 +69,12 @@ def run_scenario(directory):
     cluster.complete_member_command("add", cluster.get_address(2), "--zone", 2)
     cluster.wait_until_ready()
 
+    cluster.stop_replicas()
     cluster.use_current_release()
-    for replica_id in range(3):
-        cluster.stop_replicas(replica_id)
-        cluster.start_replicas(replica_id)
-        result = cluster.run_command("status", "--wait-s", 20)
-        if result.returncode != 0:
-            raise ProductFault(f"after the upgrade of replica {replica_id}: {result.stderr}")
+    cluster.start_replicas(0, 1, 2)
+    result = cluster.run_command("status", "--wait-s", 20)
+    if result.returncode != 0:
+        raise ProductFault(f"after the upgrade: {result.stderr}")
 
 
 run_script(run_scenario)

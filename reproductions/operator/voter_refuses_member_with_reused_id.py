@@ -45,11 +45,10 @@ def run_scenario(directory):
     cluster.run_checked("append", "first")
     for replica_id in range(12):
         replace_replica(cluster, replica_id)
+    cluster.stop_replicas()
     cluster.use_current_release()
-    for replica_id in [12, 13, 14]:
-        cluster.stop_replicas(replica_id)
-        cluster.start_replicas(replica_id)
-        cluster.wait_until_ready()
+    cluster.start_replicas(12, 13, 14)
+    cluster.wait_until_ready()
 
     port = cluster.base_port + 14
     run_nft(

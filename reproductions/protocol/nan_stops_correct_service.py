@@ -1,6 +1,6 @@
 """A correct service has `struct Rating { mean: f64, count: u32 }` without any serde attribute, and one mean is a NaN.
 
-It runs on release 0.2.0, and is upgraded one replica at a time. It needs float_services.rs.
+It runs on release 0.2.0, and is upgraded. It needs float_services.rs.
 CONTROL=1 leaves out the NaN.
 """
 
@@ -23,18 +23,17 @@ def print_state(cluster, label):
 
 
 def check_upgrade():
-    cluster = Cluster("cluster", "float_services", SERVICE="ratings").create_files(3)
+    cluster = Cluster("cluster", "float_services", SERVICE="ratings")
     new_program = cluster.program
     cluster.program = os.path.join(os.environ["RELEASES_DIR"], "e037aad9", "float_services")
-    cluster.start_replicas(range(3)).wait_until_ready()
+    cluster.create_files(3).start_replicas(range(3)).wait_until_ready()
     cluster.run_command("submit", json.dumps(["a", [4] if IS_CONTROL else []]))
     print_state(cluster, "0.2.0")
+    cluster.stop_replicas(range(3), signal.SIGTERM)
     cluster.program = new_program
-    for replica in range(3):
-        cluster.stop_replicas([replica], signal.SIGTERM)
-        cluster.start_replica(replica)
-        result = cluster.run_command("status", "--wait-s", 15, check=False)
-        print(f"upgraded replica {replica}; status --wait-s exits with {result.returncode}")
+    cluster.start_replicas(range(3))
+    result = cluster.run_command("status", "--wait-s", 15, check=False)
+    print(f"status --wait-s exits with {result.returncode}")
     cluster.run_command("submit", json.dumps(["b", [5]]), check=False)
     answers = print_state(cluster, "upgraded")
     if answers == ["2"] * 3:

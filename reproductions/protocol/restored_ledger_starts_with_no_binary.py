@@ -1,6 +1,6 @@
-"""A ledger of 0.2.0 crashes. The new binary runs `force-new-cluster` or `restore`, and asks for the old executable.
+"""A ledger of 0.2.0 crashes. The new binary runs `force-new-cluster` or `restore`.
 
-That executable must run the cluster, and then the new one. CONTROL=1 creates the cluster with 0.2.0.
+That binary must run the new cluster, because the old one refuses it. CONTROL=1 uses 0.2.0 throughout.
 """
 
 import os
@@ -37,21 +37,12 @@ def check_restore():
     }.items():
         restored = Cluster(name, "fernhollow")
         cluster.run_command(*arguments, restored.directory)
-        results = []
-        for restored.program in [OLD_PROGRAM] if IS_CONTROL else [OLD_PROGRAM, new_program]:
-            restored.start_replicas(range(3))
-            result = restored.run_command("balance", 2, "--timeout-ms=30000", check=False)
-            results.append(result.returncode == 0)
-            print(
-                name,
-                restored.program,
-                result.text,
-                restored.read_log(0).splitlines()[-1],
-                sep="\n  ",
-            )
-            restored.stop_replicas(range(3))
-        if not all(results):
-            faults.append(f"0.2.0 and then the new executable run the {name} cluster: {results}")
+        restored.program = cluster.program
+        restored.start_replicas(range(3))
+        result = restored.run_command("balance", 2, "--timeout-ms=30000", check=False)
+        if result.returncode != 0 or "15" not in result.stdout.split():
+            faults.append(f"{name}: {result.text} {restored.read_log(0).splitlines()[-1]}")
+        restored.stop_replicas(range(3))
     if faults:
         raise ProductFault("; ".join(faults))
 

@@ -1,4 +1,4 @@
-"""A wrapper of a store writes its chunk only after a change, while the replicas run different releases.
+"""A wrapper of a store writes its chunk only after a change, before and after an upgrade from release 0.2.0.
 
 Needs store_wrapper.rs. CONTROL=1 writes the chunk in every checkpoint.
 """
@@ -17,22 +17,25 @@ def check_upgrade():
         os.path.join(os.environ["RELEASES_DIR"], "e037aad9", "store_wrapper"),
     )
     cluster.create_files(3).start_replicas(range(3)).wait_until_ready()
-    cluster.program = new_program
-    faults = []
-    for replica in range(3):
-        cluster.stop_replicas([replica], signal.SIGTERM)
-        cluster.start_replica(replica)
-        cluster.run_command("status", "--wait-s", 15, check=False)
-        for arguments in (["set-limit", 500 + replica], ["add"], ["add"]):
+    for limit, program in enumerate([cluster.program, new_program, new_program], 500):
+        cluster.stop_replicas(range(3), signal.SIGTERM)
+        cluster.program = program
+        cluster.start_replicas(range(3)).wait_until_ready()
+        for arguments in (["set-limit", limit], ["add"], ["add"]):
             cluster.run_command(*arguments, check=False)
             time.sleep(3)
         cluster.print_status()
-        print("limit:", cluster.run_command("get-limit", check=False).text)
-        for index in range(3):
-            if not cluster.is_running(index):
-                faults.append(f"replica {index}: {cluster.read_log(index).splitlines()[-1]}")
+        faults = [
+            f"replica {replica}: {cluster.read_log(replica).splitlines()[-1]}"
+            for replica in range(3)
+            if not cluster.is_running(replica)
+        ]
         if faults:
             raise ProductFault("; ".join(faults))
+    cluster.stop_replicas(range(3), signal.SIGTERM)
+    cluster.start_replicas(range(3)).wait_until_ready()
+    if str(limit) not in (text := cluster.run_command("get-limit").text):
+        raise ProductFault(f"the limit is {text}, expected {limit}")
 
 
 run_test(check_upgrade)

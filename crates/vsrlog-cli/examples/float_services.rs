@@ -76,16 +76,23 @@ impl StoredStateMachine for StoredWallet {
 }
 
 /// All of it is serialized, and it has no serde attribute.
-#[derive(Clone, Default, Serialize, Deserialize, PartialEq)]
-struct Rating {
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Rating<const USES_TOTAL_ORDER: bool> {
     mean: f64,
     count: u32,
 }
 
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Ratings(BTreeMap<String, Rating>);
+impl<const USES_TOTAL_ORDER: bool> PartialEq for Rating<USES_TOTAL_ORDER> {
+    fn eq(&self, other: &Self) -> bool {
+        let is_same_nan = USES_TOTAL_ORDER && self.mean.total_cmp(&other.mean).is_eq();
+        (self.mean == other.mean || is_same_nan) && self.count == other.count
+    }
+}
 
-impl TypedStateMachine for Ratings {
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Ratings<const USES_TOTAL_ORDER: bool>(BTreeMap<String, Rating<USES_TOTAL_ORDER>>);
+
+impl<const USES_TOTAL_ORDER: bool> TypedStateMachine for Ratings<USES_TOTAL_ORDER> {
     const NAME: &'static str = "ratings";
     type Request = (String, Vec<u32>);
     type Reply = ();
@@ -160,7 +167,8 @@ macro_rules! run_service {
 fn main() -> ExitCode {
     match std::env::var("SERVICE").unwrap_or_default().as_str() {
         "stored_wallet" => run_service!(Stored<StoredWallet>),
-        "ratings" => run_service!(Ratings),
+        "ratings" => run_service!(Ratings<false>),
+        "ordered_ratings" => run_service!(Ratings<true>),
         "seats" => run_service!(Seats),
         name => panic!("SERVICE has the unknown value {name:?}"),
     }

@@ -37,7 +37,7 @@ pub struct ApplyContext {
     pub running_time: Duration,
     /// The active version of the state machine (see [`StateMachine::get_version`]).
     pub version: u32,
-    /// The format of the library's replicated state: 1 for an entry that release 0.1.0 wrote, and else 2 to 6.
+    /// The format of the library's replicated state: 1 for an entry that release 0.1.0 wrote, and else 2 to 7.
     pub format: u32,
     /// The primary's limit on the history that a replica keeps on its own disk, if it has one. A state
     /// machine should [release](vsrlog_checkpoint::checkpoint::CheckpointWriter::release_history_before) what exceeds it.

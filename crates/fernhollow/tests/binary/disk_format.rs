@@ -15,6 +15,7 @@ use serde_json::Value;
 use vsrlog::{OpNumber, ReplicaId, Wait, read_log};
 
 use crate::fixture::{TestCluster, expect_error, expect_success, wait_until};
+use crate::migration_fixture::check_kill_at_every_write;
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/binary/format-1.tar.gz");
 /// Release 0.1.0 wrote its three directories. Each has three rounds of seven transfers, of which one was
@@ -77,6 +78,22 @@ fn data_directory_of_format_1_opens_with_its_balances_and_transfers() {
     let get_op = |index: usize| transfers[index]["op"].as_u64().unwrap();
     assert!(get_op(0) < checkpoint_op && checkpoint_op < get_op(10), "both must hold transfers");
     assert!(cluster.run_client("create-account 2 --no-overdraft").contains("already exists"));
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn data_directory_of_format_1_survives_a_kill_at_every_write_of_its_migration() {
+    let extract_cluster = || {
+        let mut cluster = TestCluster::create(1);
+        run_tar("--extract", cluster.get_directory());
+        let log = read_log(&cluster.config.replicas[0].data_directory).unwrap();
+        cluster.edit_config(|config| config.cluster_id = log.get_identity().unwrap().cluster);
+        cluster
+    };
+    check_kill_at_every_write(extract_cluster, |cluster| {
+        assert_eq!((cluster.get_balance("1"), cluster.get_balance("2")), (-45, 45));
+        assert_eq!(cluster.run_client("export").lines().count(), 1 + AMOUNTS.count());
+    });
 }
 
 #[test]

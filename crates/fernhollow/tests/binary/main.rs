@@ -23,6 +23,8 @@ mod import_model;
 mod import_repetitions;
 mod ledger_fixture;
 mod lost_history;
+#[path = "../../../vsrlog-cli/tests/binary/migration_fixture.rs"]
+mod migration_fixture;
 mod payments;
 mod pending_import;
 mod positions;

@@ -12,7 +12,13 @@ use vsrlog_harness::SmallFileSystem;
 
 use crate::disk_format::parse_lines;
 use crate::fixture::{TestCluster, expect_error, expect_success, wait_until};
-use crate::release_fixture::{EARLY_RELEASE_COUNT, Layout, extract_both_layouts, extract_releases};
+use crate::migration_fixture::check_kill_at_every_write;
+use crate::release_fixture::{
+    Layout, RELEASES, extract_both_layouts, extract_release, extract_releases,
+};
+
+/// The number of releases before 0.2.0, which have no index of statements.
+const EARLY_RELEASE_COUNT: usize = 2;
 
 /// Returns the transfer of an exported `line`, and the result of its repetition.
 fn parse_transfer(line: &Value) -> (Transfer, TransferResult) {
@@ -77,6 +83,31 @@ fn assert_fields(text: &str, expected_text: &str) {
         for (name, expected) in expected_line.as_object().unwrap() {
             assert_eq!(&line[name], expected, "{name} of {expected_line}");
         }
+    }
+}
+
+fn check_kills_of_ledger(release: &str, layout: Layout) {
+    let check_ledger = |cluster: &TestCluster| {
+        let transfers = cluster.read_expected_output("transfers.jsonl");
+        let export = format!("export --replica 0 --from-op {}", parse_lines(&transfers)[0]["op"]);
+        assert_fields(&cluster.run_client(&export), &transfers);
+        let balances = cluster.run_client("balance 1 2 3 4 5");
+        assert_eq!(balances, cluster.read_expected_output("balances.txt"));
+    };
+    check_kill_at_every_write(|| extract_release(release, "fernhollow", layout), check_ledger);
+}
+
+#[test]
+fn killed_ledger_survives_a_kill_at_every_write_of_its_migration() {
+    check_kills_of_ledger(RELEASES[RELEASES.len() - 1], Layout::Killed);
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn ledger_of_each_release_survives_a_kill_at_every_write_of_its_migration() {
+    for release in RELEASES {
+        check_kills_of_ledger(release, Layout::Killed);
+        check_kills_of_ledger(release, Layout::Stopped);
     }
 }
 

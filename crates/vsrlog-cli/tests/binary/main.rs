@@ -29,6 +29,7 @@ mod kubernetes;
 mod log_fixture;
 mod lost_quorum;
 mod member;
+mod migration_fixture;
 mod monitoring;
 mod positions;
 mod prometheus;

@@ -9,10 +9,7 @@ use vsrlog::{ArchiveConfig, read_log};
 use crate::fixture::{TestCluster, create_command, expect_success, wait_until};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
-const RELEASES: [&str; 4] = ["a31b98e", "da86d9a9", "e037aad9", "0230f188"];
-
-/// The number of releases before 0.2.0, which have an earlier disk format and no index of statements.
-pub(crate) const EARLY_RELEASE_COUNT: usize = 2;
+pub(crate) const RELEASES: [&str; 4] = ["a31b98e", "da86d9a9", "e037aad9", "0230f188"];
 
 #[derive(Clone, Copy)]
 pub(crate) enum Layout {
@@ -27,18 +24,12 @@ pub(crate) fn extract_releases(
     workload: &str,
     layout: Layout,
 ) -> impl Iterator<Item = TestCluster> {
-    let (suffix, replica_count) = match layout {
-        Layout::Killed => ("killed", 3),
-        Layout::Stopped => ("stopped", 1),
-    };
-    let name = format!("{workload}-{suffix}.tar.xz");
-    let paths = RELEASES.map(|release| Path::new(FIXTURE_DIRECTORY).join(release).join(&name));
     let first_index = match workload {
         "imports" | "restored_ledger" | "restored_log" => 3,
         "fenced_log" | "job_queue" | "payments" => 2,
         _ => 0,
     };
-    paths.into_iter().skip(first_index).map(move |path| extract_cluster(&path, replica_count))
+    RELEASES[first_index..].iter().map(move |release| extract_release(release, workload, layout))
 }
 
 /// Returns the clusters of [`extract_releases`] in both layouts.
@@ -46,7 +37,13 @@ pub(crate) fn extract_both_layouts(workload: &str) -> impl Iterator<Item = TestC
     extract_releases(workload, Layout::Killed).chain(extract_releases(workload, Layout::Stopped))
 }
 
-fn extract_cluster(path: &Path, replica_count: usize) -> TestCluster {
+/// Returns a stopped cluster with the data of one of [`RELEASES`].
+pub(crate) fn extract_release(release: &str, workload: &str, layout: Layout) -> TestCluster {
+    let (suffix, replica_count) = match layout {
+        Layout::Killed => ("killed", 3),
+        Layout::Stopped => ("stopped", 1),
+    };
+    let path = Path::new(FIXTURE_DIRECTORY).join(format!("{release}/{workload}-{suffix}.tar.xz"));
     println!("extracting {}", path.display());
     let mut cluster = TestCluster::create(replica_count);
     let mut command = Command::new("tar");

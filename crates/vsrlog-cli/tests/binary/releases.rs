@@ -21,7 +21,10 @@ use crate::fixture::{
     wait_until,
 };
 use crate::job_queue::{JobQueue, Reply, Request};
-use crate::release_fixture::{EARLY_RELEASE_COUNT, Layout, extract_both_layouts, extract_releases};
+use crate::migration_fixture::check_kill_at_every_write;
+use crate::release_fixture::{
+    Layout, RELEASES, extract_both_layouts, extract_release, extract_releases,
+};
 
 fn parse_records(text: &str) -> Vec<Value> {
     text.lines().map(|line| line.parse().unwrap()).collect()
@@ -56,6 +59,28 @@ fn killed_plain_log_opens_with_its_archive_and_backup() {
 #[test]
 fn stopped_plain_log_opens_with_its_trim_and_backup() {
     check_plain_logs(Layout::Stopped);
+}
+
+fn check_kills_of_plain_log(release: &str, layout: Layout) {
+    let check_records = |cluster: &TestCluster| {
+        let expected = parse_records(&cluster.read_expected_output("records.jsonl"));
+        assert!(parse_records(&cluster.run_client("tail --json --replica 0")) == expected);
+    };
+    check_kill_at_every_write(|| extract_release(release, "vsrlog", layout), check_records);
+}
+
+#[test]
+fn sole_copy_of_a_plain_log_survives_a_kill_at_every_write_of_its_migration() {
+    check_kills_of_plain_log(RELEASES[RELEASES.len() - 1], Layout::Stopped);
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn plain_log_of_each_release_survives_a_kill_at_every_write_of_its_migration() {
+    for release in RELEASES {
+        check_kills_of_plain_log(release, Layout::Killed);
+        check_kills_of_plain_log(release, Layout::Stopped);
+    }
 }
 
 #[test]
@@ -98,7 +123,7 @@ fn stored_positions_of_a_restored_log_stay_valid_and_lost_ones_are_refused() {
 
 #[test]
 fn directory_is_unchanged_until_a_compatible_peer_runs() {
-    for cluster in extract_releases("vsrlog", Layout::Killed).take(EARLY_RELEASE_COUNT) {
+    for cluster in extract_releases("vsrlog", Layout::Killed) {
         let directory = &cluster.config.replicas[0].data_directory;
         let expected_checksums = compute_checksums(directory);
         let build_command = |replica| cluster.build_command(&format!("start --replica {replica}"));

@@ -14,17 +14,42 @@ use vsrlog_storage::{FileDisk, Storage, StorageOptions};
 use crate::backup::read_new_cluster;
 use crate::backup_store::build_url_command;
 use crate::fixture::{TestCluster, compute_checksums, expect_success};
+use crate::migration_fixture::check_kill_at_every_write;
 use crate::store_fixture::TestStore;
 
 pub(crate) const FIXTURE_PATH: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/binary/plain-log-format-1.tar.gz");
 
-#[test]
-fn records_and_backups_of_the_first_release_open_and_move_to_the_archive() {
+fn format_records() -> String {
     let lines = [("a", 1_500), ("b", 2_500), ("c", 10)].into_iter().flat_map(|(prefix, count)| {
         (0..count).map(move |index| format!("{:1023}\n", format!("{prefix}{index}")))
     });
-    let mut expected: String = lines.collect();
+    lines.collect()
+}
+
+/// Returns a stopped cluster with the fixture's data directory.
+fn extract_cluster() -> TestCluster {
+    let mut cluster = TestCluster::create(1);
+    let data_directory = cluster.config.replicas[0].data_directory.clone();
+    std::fs::remove_dir_all(&data_directory).unwrap();
+    let mut command = Command::new("tar");
+    command.args(["--extract", "--gzip", "--no-same-owner", "--file", FIXTURE_PATH]);
+    expect_success(command.arg("--directory").arg(cluster.get_directory()).arg("replica-0"));
+    let cluster_id = read_log(&data_directory).unwrap().get_identity().unwrap().cluster;
+    cluster.edit_config(|config| config.cluster_id = cluster_id);
+    cluster
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn records_of_the_first_release_survive_a_kill_at_every_write_of_their_migration() {
+    let expected = format_records();
+    check_kill_at_every_write(extract_cluster, |cluster| cluster.check_records(&expected));
+}
+
+#[test]
+fn records_and_backups_of_the_first_release_open_and_move_to_the_archive() {
+    let mut expected = format_records();
     let (mut cluster, store) = (TestCluster::create(1), TestStore::create_in_directory());
     let data_directory = cluster.config.replicas[0].data_directory.clone();
     std::fs::remove_dir_all(&data_directory).unwrap();
@@ -112,14 +137,7 @@ fn upgrade_without_space_for_the_migration_is_refused_and_changes_nothing() {
 
 #[tokio::test]
 async fn last_position_of_a_batch_of_the_first_release_is_exact() {
-    let mut cluster = TestCluster::create(1);
-    let data_directory = cluster.config.replicas[0].data_directory.clone();
-    std::fs::remove_dir_all(&data_directory).unwrap();
-    let mut command = Command::new("tar");
-    command.args(["--extract", "--gzip", "--no-same-owner", "--file", FIXTURE_PATH]);
-    expect_success(command.arg("--directory").arg(cluster.get_directory()).arg("replica-0"));
-    let cluster_id = read_log(&data_directory).unwrap().get_identity().unwrap().cluster;
-    cluster.edit_config(|config| config.cluster_id = cluster_id);
+    let cluster = extract_cluster();
     let _processes = cluster.start_replicas();
     let client = vsrlog::Client::connect(&cluster.config).await.unwrap();
     let client = client.with_timeout(std::time::Duration::from_secs(120));

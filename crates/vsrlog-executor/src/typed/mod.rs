@@ -369,10 +369,10 @@ impl<S: TypedStateMachine> StateMachine for S {
             false => checkpoint.read_value()?,
         };
         // Release 0.2.0 saved such a state. Every replica would stop at the same later checkpoint, whereas this error
-        // ends a rolling upgrade at its first replica.
+        // stops it before it has confirmed a request.
         check_verifiable(self).map_err(|error| {
             CheckpointError::Fatal(format!(
-                "this binary could not save the restored {}: {error}; the previous binary can run again",
+                "this binary could not save the restored {}: {error}",
                 type_name::<S>()
             ))
         })

@@ -96,14 +96,14 @@ fn saved_membership_replaces_the_configured_one_and_refuses_an_old_binary() {
 #[test]
 fn newer_format_is_refused() {
     for (offset, expected_message) in [
-        (24, "has format version 5; this binary supports 4"),
+        (24, "has format version 9; this binary supports 5"),
         (512 + 5, "membership requires a newer binary"),
         (146, "reserved field requires a newer binary"),
     ] {
         let disk = Fixture::new(create_options()).disk;
         let mut blocks = Block::allocate_zeroed(1);
         disk.read_blocks(SUPERBLOCK_FILE_NAMES[0], 0, &mut blocks).unwrap();
-        blocks[0].0[offset] = if offset < 512 { 5 } else { 9 };
+        blocks[0].0[offset] = 9;
         let size = u32::from_le_bytes(blocks[0].0[28..32].try_into().unwrap()) as usize;
         let checksum = Checksum::compute(&blocks[0].0[16..size]);
         blocks[0].0[..16].copy_from_slice(&checksum.0);
@@ -159,5 +159,5 @@ fn format_version_5_has_fixed_bytes() {
         fixture.disk.read_blocks(&name, block, &mut blocks).unwrap();
         bytes.extend([name.as_bytes(), &block.to_le_bytes(), blocks.as_bytes()].concat());
     }
-    assert_eq!(Checksum::compute(&bytes).to_string(), "097fae727dc575a905dcba02cf7a557c");
+    assert_eq!(Checksum::compute(&bytes).to_string(), "6e258940aeb4f2e76d8375ba373745ee");
 }

@@ -154,10 +154,6 @@ async fn unconfirmed_entries_of_a_lone_survivor_get_new_ops() {
         .unwrap()
         .with_unconfirmed_checkpoint_allowed();
     let config = source_directories.create_cluster(directory.path(), &create_locations(1)).unwrap();
-    // The recorded executable may be of release 0.2.0, which refuses an unknown field.
-    let chunks = std::fs::read(config.replicas[0].data_directory.join("chunks")).unwrap();
-    let has_field = |name: &str| chunks.windows(name.len()).any(|window| window == name.as_bytes());
-    assert!(has_field("renumbered_ops") && !has_field("resolves_all_ops"));
     let _replica = start_replica(&config, ReplicaId(0));
     let client = connect_client(&config).await;
     let mut subscription = client.subscribe(kept_head_op + 5);

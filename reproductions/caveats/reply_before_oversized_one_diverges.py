@@ -1,11 +1,9 @@
-"""In a rolling upgrade, a correct replica of release 0.2.0 loads a checkpoint with the replies before an oversized one.
+"""After an upgrade from release 0.2.0, a correct replica loads a checkpoint with the replies before an oversized one.
 
 The untyped snapshot writes only chunks. No replica may count as diverged. CONTROL=1 makes the large reply 7 MB.
-transfer: replica 2 runs 0.2.0, and gets that checkpoint from its upgraded peers after its disk is replaced.
-rollback: replica 2 is upgraded too, saves that checkpoint, and returns to 0.2.0.
-reverse: replica 2 is the only upgraded one, and gets the checkpoint of its peers.
-backup: replica 2 of a cluster from a backup of an upgraded replica runs 0.2.0.
-backup_upgraded: no replica of that cluster does.
+transfer: replica 2 gets that checkpoint from its peers after its disk is replaced.
+restart: replica 2 loads its own.
+backup: all replicas of a cluster from a backup load it.
 Needs reply_services.rs, also as built with release 0.2.0.
 """
 
@@ -34,18 +32,9 @@ def check_replicas(case):
     os.environ["EXTRA_TOML"] = "log_retention_mib = 0\nsegment_size_mib = 4"
     cluster = Cluster(case, OLD_PROGRAM).create_files(3)
     cluster.start_replicas(range(3)).wait_until_ready()
-
-    def restart_replica(replica, program, is_erased=False):
-        cluster.stop_replicas([replica], signal.SIGTERM)
-        if is_erased:
-            shutil.rmtree(cluster.get_data_directory(replica))
-            os.mkdir(cluster.get_data_directory(replica))
-        cluster.program = program
-        cluster.start_replica(replica)
-
-    for replica in {"transfer": [0, 1], "reverse": [2]}.get(case, range(3)):
-        restart_replica(replica, NEW_PROGRAM)
-        cluster.wait_until_ready()
+    cluster.stop_replicas(range(3), signal.SIGTERM)
+    cluster.program = NEW_PROGRAM
+    cluster.start_replicas(range(3)).wait_until_ready()
     client = subprocess.Popen(
         [NEW_PROGRAM, "pipeline", "10", "7000000" if IS_CONTROL else "9000000"],
         stdin=subprocess.PIPE,
@@ -60,20 +49,21 @@ def check_replicas(case):
         cluster.run_command("pipeline", *["x" * 100_000] * 10)
     for _ in range(3):
         cluster.take_checkpoint()
-    if case.startswith("backup"):
+    if case == "backup":
         cluster.run_command("backup", "create", join_path(f"{case}-repository"), "--replica", 0)
         cluster.delete_files()
         cluster = Cluster(f"{case}-restored", NEW_PROGRAM)
         arguments = ["restore", join_path(f"{case}-repository"), cluster.directory]
         cluster.run_command(*arguments, "--replica-count", 3, "--base-port", find_base_port(3))
-        cluster.start_replicas([0, 1])
-        cluster.program = OLD_PROGRAM if case == "backup" else NEW_PROGRAM
-        cluster.start_replica(2)
+        cluster.start_replicas(range(3))
     else:
-        restart_replica(2, NEW_PROGRAM if case == "reverse" else OLD_PROGRAM, case != "rollback")
+        cluster.stop_replicas([2], signal.SIGTERM)
+        if case == "transfer":
+            shutil.rmtree(cluster.get_data_directory(2))
+            os.mkdir(cluster.get_data_directory(2))
+        cluster.start_replica(2)
     time.sleep(6)
     counts = [cluster.read_from(replica, VSRLOG_TIMEOUT_MS="10000") for replica in range(3)]
-    cluster.program = NEW_PROGRAM
     cluster.print_status()
     log_lines = [line for replica in range(3) for line in cluster.read_log(replica).splitlines()]
     reports = [line for line in log_lines if "diverge" in line or "determinis" in line]
@@ -85,8 +75,6 @@ def check_replicas(case):
 
 
 run_test(
-    lambda: check_cases(
-        check_replicas, ["transfer", "rollback", "reverse", "backup", "backup_upgraded"]
-    ),
+    lambda: check_cases(check_replicas, ["transfer", "restart", "backup"]),
     "three equal answers",
 )
