@@ -33,6 +33,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} is full."
+      - alert: VsrlogMemoryLimitReached
+        expr: increase(vsrlog_memory_refusals_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests, because a voter has no memory for more state."
+      - alert: VsrlogMemoryAlmostFull
+        expr: vsrlog_state_memory_bytes > 0.9 * vsrlog_state_memory_limit_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The state of {{ $labels.instance }} takes over 90% of the memory that it may use."
       - alert: VsrlogDiskFilling
         expr: vsrlog_disk_time_until_full_seconds < 6 * 3600
         for: 15m

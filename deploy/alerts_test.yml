@@ -25,6 +25,17 @@ tests:
       - {expr: 'count(ALERTS{alertname="VsrlogDiskFull",alertstate="firing"})', eval_time: 70m, exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'vsrlog_memory_refusals_total{job="vsrlog",instance="a"}', values: 0+5x90}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="VsrlogMemoryLimitReached",alertstate="firing"})', eval_time: 70m, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'vsrlog_state_memory_bytes{job="vsrlog",instance="a"}', values: 95x90}
+      - {series: 'vsrlog_state_memory_limit_bytes{job="vsrlog",instance="a"}', values: 100x90}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="VsrlogMemoryAlmostFull",alertstate="firing"})', eval_time: 70m, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'vsrlog_disk_time_until_full_seconds{job="vsrlog",instance="a"}', values: 600x90}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="VsrlogDiskFilling",alertstate="firing"})', eval_time: 70m, exp_samples: [{value: 1}]}

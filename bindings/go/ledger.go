@@ -99,6 +99,13 @@ func (ledger *LedgerClient) LookupHolds(ctx context.Context, ids []Uint128) (Bat
 	return runCall(ctx, ledger.session, operationLookupHolds, arguments{}, viewBytes(ids), decodeLookup[Hold])
 }
 
+// ListHolds reads up to maxCount open holds of an account, or of all accounts if accountID is zero. maxCount is 1 to
+// [MaxBatchSize], and fewer holds end the list. afterID is zero, or the id of the previous page's last hold.
+func (ledger *LedgerClient) ListHolds(ctx context.Context, accountID, afterID Uint128, maxCount int) ([]Hold, error) {
+	args := arguments{MaxCount: uint64(max(maxCount, 0))}
+	return runCall(ctx, ledger.session, operationListHolds, args, viewBytes([]Uint128{accountID, afterID}), decodeItems[Hold])
+}
+
 // LookupReferences reads the id of the transfer that has each unique reference in the ledger ledgerID. A reference
 // that is not remembered yields nil.
 func (ledger *LedgerClient) LookupReferences(ctx context.Context, ledgerID uint32, references []Uint128) (BatchReply[*Uint128], error) {

@@ -15,7 +15,7 @@ func createAccounts(t *testing.T, ledger *LedgerClient) (Uint128, Uint128) {
 	ids := GenerateTransferIDs(2)
 	accounts := []Account{
 		{ID: ids[0], Ledger: 7},
-		{ID: ids[1], Ledger: 7, Code: 65535, Flags: AccountDebitsMustNotExceedCredits, UserData: math.MaxUint64},
+		{ID: ids[1], Ledger: 7, Code: 65535, Flags: AccountDebitsMustNotExceedCredits | AccountAcceptsOverdraft, UserData: math.MaxUint64},
 	}
 	assertEqual(t, unwrapResult(ledger.CreateAccounts(ctx, accounts)).Results, []AccountResult{AccountResultOK, AccountResultOK})
 	states := unwrapResult(ledger.LookupAccounts(ctx, []Uint128{ids[1], GenerateTransferID()})).Results
@@ -84,6 +84,10 @@ func TestHoldsReferencesAndControls(t *testing.T) {
 	assertEqual(t, unwrapResult(ledger.LookupHolds(ctx, ids[:2])).Results, []*Hold{
 		nil, {ID: hold.ID, DebitAccountID: customer, CreditAccountID: bank, RemainingAmount: 80, Ledger: 7, Code: 9},
 	})
+	assertEqual(t, unwrapResult(ledger.ListHolds(ctx, customer, Uint128{}, 10)), []Hold{
+		{ID: hold.ID, DebitAccountID: customer, CreditAccountID: bank, RemainingAmount: 80, Ledger: 7, Code: 9},
+	})
+	assertEqual(t, len(unwrapResult(ledger.ListHolds(ctx, customer, hold.ID, 10))), 0)
 	assertEqual(t, unwrapResult(ledger.LookupReferences(ctx, 7, []Uint128{reference, bank})).Results, []*Uint128{&hold.ID, nil})
 
 	post := Transfer{ID: ids[4], PendingID: hold.ID, Amount: TransferWholeAmount, Flags: TransferPostPending}

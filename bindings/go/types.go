@@ -156,6 +156,9 @@ const (
 
 	// Links the creation of an account to that of the next one in its batch.
 	AccountLinked = 4
+
+	// Any client may exceed the account's limit with the flag allow_overdraft, or raise its overdraft limit.
+	AccountAcceptsOverdraft = 8
 )
 
 // The mutable settings of an account. All are zero at its creation.
@@ -179,6 +182,9 @@ const (
 
 	// The account has a balance of zero and no open hold, and can neither pay nor receive.
 	AccountControlsClosed = 4
+
+	// Has the effect of the account's flag accepts_overdraft. Only an operator can set it.
+	AccountControlsOverdraftGranted = 8
 )
 
 // The new controls of an account.
@@ -296,7 +302,7 @@ const (
 	// The transfer fails if another with this flag, its ledger and its reference has recently succeeded.
 	TransferUniqueReference = 128
 
-	// Skips the limits of both accounts, but not their freezes.
+	// Skips the limit of each account that accepts overdrafts, and for an operator of both. It skips no freeze.
 	TransferAllowOverdraft = 256
 
 	// Marks the void by which the ledger has released an expired hold. A request must not set it.
@@ -552,6 +558,9 @@ const (
 
 	// Like GetStatement, but takes the cursor of the previous page.
 	operationContinueStatement operation = 76
+
+	// Takes the id of an account, or 0 for all accounts, and the id of the previous page's last hold, or 0. It returns up to max_count open Holds, and fewer end the list.
+	operationListHolds operation = 77
 )
 
 // Whether a failed call took effect.
@@ -723,6 +732,9 @@ const (
 
 	// The account to close has an open hold.
 	AccountResultAccountHasOpenHolds AccountResult = 13
+
+	// Only an operator may set overdraft_granted, or raise the overdraft_limit of an account that has neither that control nor accepts_overdraft.
+	AccountResultOverdraftNotPermitted AccountResult = 14
 )
 
 // String returns the name of the value in snake case.
@@ -756,6 +768,8 @@ func (value AccountResult) String() string {
 		return "balance_must_be_zero"
 	case AccountResultAccountHasOpenHolds:
 		return "account_has_open_holds"
+	case AccountResultOverdraftNotPermitted:
+		return "overdraft_not_permitted"
 	}
 	return strconv.Itoa(int(value))
 }
@@ -865,6 +879,9 @@ const (
 	// The ledger has max_reference_count unique references.
 	TransferResultReferenceLimitReached TransferResult = 31
 
+	// A replica has no memory for the hold or the unique reference of this transfer or its chain; the id stays undecided.
+	TransferResultMemoryLimitReached TransferResult = 32
+
 	// The transfer was not found, or release 0.1.0 did not keep its result.
 	TransferResultUnknown TransferResult = 255
 )
@@ -936,6 +953,8 @@ func (value TransferResult) String() string {
 		return "hold_limit_reached"
 	case TransferResultReferenceLimitReached:
 		return "reference_limit_reached"
+	case TransferResultMemoryLimitReached:
+		return "memory_limit_reached"
 	case TransferResultUnknown:
 		return "unknown"
 	}

@@ -91,9 +91,12 @@ impl From<LedgerError> for Failure {
         let execution = error.get_execution();
         match error {
             LedgerError::Client(error) => error.into(),
-            LedgerError::Reply(ReplyError::Refused(
-                Refusal::DataDamaged | Refusal::MemoryLimitReached,
-            )) => Self::new("Error", error.to_string(), execution),
+            LedgerError::Reply(ReplyError::Refused(Refusal::DataDamaged)) => {
+                Self::new("Error", error.to_string(), execution)
+            }
+            LedgerError::Reply(ReplyError::Refused(Refusal::MemoryLimitReached)) => {
+                Self::new("MemoryLimitError", error.to_string(), execution)
+            }
             LedgerError::BatchSize { .. }
             | LedgerError::AccountNotFound { .. }
             | LedgerError::FutureTime { .. }

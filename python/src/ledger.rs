@@ -144,6 +144,18 @@ pub(crate) fn lookup_holds(
 }
 
 #[pyfunction]
+pub(crate) fn list_holds(
+    session: &Session,
+    account_id: u128,
+    after_id: u128,
+    max_count: usize,
+    replica: Option<u8>,
+) -> PyResult<Operation> {
+    let future = get_reader(session, replica)?.list_holds(account_id, after_id, max_count);
+    Ok(Operation::new(future, |holds, py| PyBytes::new(py, holds.as_bytes()).unbind()))
+}
+
+#[pyfunction]
 pub(crate) fn lookup_references(
     session: &Session,
     ledger: u32,

@@ -24,7 +24,7 @@ mod _native {
     #[pymodule_export]
     use crate::ledger::{
         create_accounts, create_transfers, delete_history, find_op_at_time, find_op_before_time,
-        get_summary, get_table_usage, list_result_names, lookup_accounts, lookup_holds,
+        get_summary, get_table_usage, list_holds, list_result_names, lookup_accounts, lookup_holds,
         lookup_references, lookup_transfers, set_table_limits, update_accounts,
     };
     #[pymodule_export]

@@ -46,6 +46,8 @@ def test_hold_is_posted_in_parts(ledger):
     first = ledger.create_transfers([hold, create_post(hold, 30, KEEP_OPEN)])
     assert (first.failures, first.get_amount(0), first.get_amount(1)) == ({}, 0, 30)
     assert ledger.lookup_holds([hold.id, 5]).results == [Hold(hold.id, 1, 2, 70, 1, 7), None]
+    assert ledger.list_holds(2) == ledger.list_holds() == [Hold(hold.id, 1, 2, 70, 1, 7)]
+    assert ledger.list_holds(2, after_id=hold.id) == []
     post = create_post(hold, WHOLE_AMOUNT)
     assert ledger.create_transfers([post]).get_amount(0) == 70
     state = ledger.lookup_transfers([post.id]).results[0]
@@ -81,12 +83,14 @@ def test_buffer_has_references(ledger):
     assert all(state[name] == transfers[1][name] for name, _ in FULL_TRANSFER_DTYPE)
 
 
-def test_controls_and_user_data(ledger):
+def test_controls_and_user_data(ledger_cluster, ledger):
     assert not ledger.create_accounts([Account(3, 1, user_data=2**64 - 1)]).failures
     sweep = Transfer(generate_transfer_id(), 2, 3, 50, 1, flags=BALANCING_DEBIT)
     assert ledger.create_transfers([create_transfer(20), sweep]).get_amount(1) == 20
     updates = [AccountUpdate(2, 0, overdraft_limit=5), AccountUpdate(1, 0, DEBITS_FROZEN)]
-    reply = ledger.update_accounts([*updates, AccountUpdate(1, 0)])
+    assert ledger.update_accounts(updates[:1]).results == [AccountResult.OVERDRAFT_NOT_PERMITTED]
+    with ledger_cluster.connect_client(LedgerClient, operator=True) as operator:
+        reply = operator.update_accounts([*updates, AccountUpdate(1, 0)])
     assert reply.failures == {2: AccountResult.VERSION_MISMATCH}
     first, second, third = ledger.lookup_accounts([1, 2, 3]).results
     assert (first.control_flags, first.version, second.overdraft_limit) == (DEBITS_FROZEN, 1, 5)

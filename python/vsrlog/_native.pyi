@@ -32,6 +32,7 @@ __all__ = [
     "get_summary",
     "get_table_usage",
     "get_trial_balance",
+    "list_holds",
     "list_offsets",
     "list_result_names",
     "lookup_accounts",
@@ -143,6 +144,9 @@ def create_transfers(
     session: Session, batch: bytes | list[Any], has_optional_fields: bool
 ) -> Operation: ...
 def update_accounts(session: Session, batch: list[Any]) -> Operation: ...
+def list_holds(
+    session: Session, account_id: int, after_id: int, max_count: int, replica: int | None
+) -> Operation: ...
 def lookup_holds(session: Session, ids: bytes | list[Any], replica: int | None) -> Operation: ...
 def lookup_references(
     session: Session, ledger: int, references: bytes | list[Any], replica: int | None

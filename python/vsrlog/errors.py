@@ -49,6 +49,10 @@ class QueueFullError(Error):
     """Incomplete calls hold `max_pending_bytes`. `wait_for_capacity` prevents this."""
 
 
+class MemoryLimitError(Error):
+    """A replica has no memory for more accounts, holds or references."""
+
+
 class InvalidRequestError(Error, ValueError):
     """The request breaks a limit or a rule, so repeating it gives the same error."""
 

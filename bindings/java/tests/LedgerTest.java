@@ -21,7 +21,7 @@ final class LedgerTest {
 
     private LedgerTest(LedgerClient ledger) {
         this.ledger = ledger;
-        Account account = new Account(customer, 7, 65535, Account.DEBITS_MUST_NOT_EXCEED_CREDITS, -1);
+        Account account = new Account(customer, 7, 65535, Account.DEBITS_MUST_NOT_EXCEED_CREDITS | Account.ACCEPTS_OVERDRAFT, -1);
         var reply = ledger.createAccounts(List.of(Account.builder().id(bank).ledger(7).build(), account)).join();
         assertEqual(reply.results(), List.of(AccountResult.OK, AccountResult.OK));
         var states = ledger.lookupAccounts(List.of(customer, LedgerClient.generateTransferId())).join().results();
@@ -104,6 +104,9 @@ final class LedgerTest {
         assertEqual(
                 ledger.lookupHolds(List.of(deposit.id(), hold.id())).join().results(),
                 List.of(Optional.empty(), Optional.of(new Hold(hold.id(), customer, bank, 80, 7, 9))));
+        assertEqual(
+                ledger.listHolds(customer, Uint128.ZERO, 10).join(), List.of(new Hold(hold.id(), customer, bank, 80, 7, 9)));
+        assertEqual(ledger.listHolds(customer, hold.id(), 10).join(), List.of());
         assertEqual(
                 ledger.lookupReferences(7, List.of(reference, bank)).join().results(),
                 List.of(Optional.of(hold.id()), Optional.empty()));

@@ -27,8 +27,10 @@ pub(crate) fn create_initial_state(index: u32, account_count: u32) -> AccountSta
         3 => state.controls = build_controls(0, AccountControls::CREDITS_FROZEN),
         4 => state.controls = build_controls(0, AccountControls::CLOSED),
         5 => {
-            (state.account.flags, state.controls) =
-                (Account::DEBITS_MUST_NOT_EXCEED_CREDITS, build_controls(700, 0))
+            (state.account.flags, state.controls) = (
+                Account::DEBITS_MUST_NOT_EXCEED_CREDITS | Account::ACCEPTS_OVERDRAFT,
+                build_controls(700, 0),
+            )
         }
         6 => {
             (state.account.flags, state.account.user_data) =

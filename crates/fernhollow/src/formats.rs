@@ -11,6 +11,10 @@ pub(crate) const FOURTH_FORMAT: u32 = 4;
 pub(crate) const FIFTH_FORMAT: u32 = 5;
 /// From this format on, the index has wide hashes for the ids of crowded milliseconds.
 pub(crate) const SIXTH_FORMAT: u32 = 6;
+/// From this format on, the rules of [`THIRD_VERSION`] hold whichever version is active.
+pub(crate) const SEVENTH_FORMAT: u32 = 7;
 
 /// The [version](vsrlog::ApplyContext::version) from which a batch of transfers and a change of the limits can have a guard.
 pub(crate) const SECOND_VERSION: u32 = 2;
+/// From this version on, exceeding or raising the limit of an account needs its consent or an operator.
+pub(crate) const THIRD_VERSION: u32 = 3;

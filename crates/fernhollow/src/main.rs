@@ -55,6 +55,8 @@ enum Command {
     LookupTransfer(lookup_transfer::Arguments),
     /// Show what remains of open holds.
     LookupHold(hold::LookupArguments),
+    /// Show the open holds of an account, or of all accounts.
+    ListHolds(hold::ListArguments),
     /// Show the numbers of holds and unique references, or set their limits as an operator.
     Limits(limits::Arguments),
     /// Permanently delete the transfers before an op or a time. Balances do not change.
@@ -112,6 +114,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Post(arguments) => hold::run_post(&arguments),
         Command::Void(arguments) => hold::run_void(&arguments),
         Command::LookupHold(arguments) => hold::run_lookup(arguments),
+        Command::ListHolds(arguments) => hold::run_list(arguments),
         Command::Limits(arguments) => limits::run_command(arguments),
         Command::Import(command) => import::run_command(command),
         Command::Balance(arguments) => balance::run_command(arguments),

@@ -99,6 +99,8 @@ define_codes! {
             "the debits of the account to close differ from its credits";
         AccountHasOpenHolds = 13, "account_has_open_holds",
             "the account to close has an open hold";
+        OverdraftNotPermitted = 14, "overdraft_not_permitted",
+            "only an operator may set overdraft_granted, or raise the overdraft_limit of an account that has neither that control nor accepts_overdraft";
     }
 }
 
@@ -160,6 +162,8 @@ define_codes! {
             "the ledger has max_hold_count open holds";
         ReferenceLimitReached = 31, "reference_limit_reached",
             "the ledger has max_reference_count unique references";
+        MemoryLimitReached = 32, "memory_limit_reached",
+            "a replica has no memory for the hold or the unique reference of this transfer or its chain; the id stays undecided";
     }
 }
 
@@ -175,6 +179,7 @@ impl TransferResult {
                 | Self::ExistsWithDifferentFields
                 | Self::IdHistoryDeleted
                 | Self::IdReserved
+                | Self::MemoryLimitReached
         )
     }
 }

@@ -23,6 +23,7 @@
 #define VsrlogAccountResult_AccountHasNoLimit 11
 #define VsrlogAccountResult_BalanceMustBeZero 12
 #define VsrlogAccountResult_AccountHasOpenHolds 13
+#define VsrlogAccountResult_OverdraftNotPermitted 14
 
 #define VsrlogTransferResult_Ok 0
 #define VsrlogTransferResult_IdOutOfWindow 1
@@ -56,6 +57,7 @@
 #define VsrlogTransferResult_ExceedsDebits 29
 #define VsrlogTransferResult_HoldLimitReached 30
 #define VsrlogTransferResult_ReferenceLimitReached 31
+#define VsrlogTransferResult_MemoryLimitReached 32
 #define VsrlogTransferResult_Unknown 255
 
 /**
@@ -332,6 +334,11 @@ enum VsrlogOperation
    * Like `GetStatement`, but takes the cursor of the previous page.
    */
   VsrlogOperation_ContinueStatement = 76,
+  /**
+   * Takes the id of an account, or 0 for all accounts, and the id of the previous page's last hold, or 0. It returns
+   * up to `max_count` open `Hold`s, and fewer end the list.
+   */
+  VsrlogOperation_ListHolds = 77,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -561,6 +568,10 @@ typedef struct VsrlogAccount {
  * Links the creation of an account to that of the next one in its batch.
  */
 #define VsrlogAccount_LINKED 4
+/**
+ * Any client may exceed the account's limit with the flag `allow_overdraft`, or raise its overdraft limit.
+ */
+#define VsrlogAccount_ACCEPTS_OVERDRAFT 8
 
 /**
  * The mutable settings of an account. All are zero at its creation.
@@ -591,6 +602,10 @@ typedef struct VsrlogAccountControls {
  * The account has a balance of zero and no open hold, and can neither pay nor receive.
  */
 #define VsrlogAccountControls_CLOSED 4
+/**
+ * Has the effect of the account's flag `accepts_overdraft`. Only an operator can set it.
+ */
+#define VsrlogAccountControls_OVERDRAFT_GRANTED 8
 
 /**
  * The new controls of an account.
@@ -752,7 +767,7 @@ typedef struct VsrlogTransfer {
  */
 #define VsrlogTransfer_UNIQUE_REFERENCE 128
 /**
- * Skips the limits of both accounts, but not their freezes.
+ * Skips the limit of each account that accepts overdrafts, and for an operator of both. It skips no freeze.
  */
 #define VsrlogTransfer_ALLOW_OVERDRAFT 256
 /**

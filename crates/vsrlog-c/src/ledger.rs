@@ -116,6 +116,13 @@ pub(crate) fn lookup_holds(session: &Arc<Session>, request: Request<'_>) -> Call
     Ok(convert_call(session.ledger.lookup_holds(&request.read_items()?), convert_lookup))
 }
 
+pub(crate) fn list_holds(session: &Arc<Session>, request: Request<'_>) -> CallResult {
+    let [account_id, after_id] = request.read_item("the pair of ids")?;
+    let call =
+        session.ledger.list_holds(account_id, after_id, request.arguments.max_count as usize);
+    Ok(convert_call(call, |holds| Output::from_items(&holds)))
+}
+
 pub(crate) fn lookup_references(session: &Arc<Session>, request: Request<'_>) -> CallResult {
     let call = session.ledger.lookup_references(request.arguments.ledger, &request.read_items()?);
     Ok(convert_call(call, convert_lookup))

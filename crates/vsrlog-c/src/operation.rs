@@ -73,4 +73,7 @@ pub enum Operation {
     GetStatement = 75,
     /// Like `GetStatement`, but takes the cursor of the previous page.
     ContinueStatement = 76,
+    /// Takes the id of an account, or 0 for all accounts, and the id of the previous page's last hold, or 0. It returns
+    /// up to `max_count` open `Hold`s, and fewer end the list.
+    ListHolds = 77,
 }

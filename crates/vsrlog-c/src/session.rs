@@ -73,6 +73,7 @@ pub(crate) fn start_call(
         Operation::LookupAccountsAt => ledger::lookup_accounts_at,
         Operation::LookupTransfers => ledger::lookup_transfers,
         Operation::LookupHolds => ledger::lookup_holds,
+        Operation::ListHolds => ledger::list_holds,
         Operation::LookupReferences => ledger::lookup_references,
         Operation::GetSummary => ledger::get_summary,
         Operation::FindOpAtTime => ledger::find_op_at_time,

@@ -96,6 +96,7 @@ pub mod status {
         CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, LibraryVersions, ReplicaStatus,
         TransferProgress, WaitReason,
     };
+    pub use vsrlog_format::memory::MemoryStatus;
     pub use vsrlog_format::message::{RecoveryState as Standing, Role, ViewChangeReason};
     pub use vsrlog_format::types::{BootId, Checksum, Epoch, View};
     pub use vsrlog_format::verdict::Divergence;

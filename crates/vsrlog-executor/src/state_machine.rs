@@ -49,7 +49,8 @@ pub struct ApplyContext {
     /// [validator](StateMachine::get_request_validator) or [`StateMachine::check_request_data`] failed, or
     /// because it `exceeds_memory_limit`.
     pub is_refused: bool,
-    /// Whether the request is refused because the state would exceed a replica's [`MemoryBudget`].
+    /// Whether the request is refused because the state would exceed a replica's [`MemoryBudget`]. A request
+    /// with [`LimitPolicy::Restrict`](vsrlog_format::memory::LimitPolicy::Restrict) is then usually not replaced.
     pub exceeds_memory_limit: bool,
     pub(crate) time_steps: TimeSteps,
     /// The ops that restores have skipped.

@@ -320,10 +320,11 @@ impl Entry {
                 Registration::read_from_bytes(body).ok().map(EntryBody::Register)
             }
             EntryKind::RefusedRequest => match Checksum::read_from_prefix(body) {
-                Ok((checksum, suffix @ ([] | [MEMORY_REFUSAL_CODE]))) => {
+                Ok((checksum, suffix @ ([] | [MEMORY_REFUSAL_CODE, ..]))) => {
                     Some(EntryBody::RefusedRequest {
                         checksum,
                         exceeds_memory_limit: !suffix.is_empty(),
+                        request: suffix.get(1..).unwrap_or_default(),
                     })
                 }
                 _ => None,
@@ -359,8 +360,10 @@ impl Entry {
     }
 }
 
-/// Ends the body of an [`EntryKind::RefusedRequest`] that exceeded a memory limit.
+/// Follows the checksum in the body of an [`EntryKind::RefusedRequest`] that exceeded a memory limit.
 pub const MEMORY_REFUSAL_CODE: u8 = 1;
+/// The request follows that code if it is only [restricted](crate::memory::LimitPolicy::Restrict).
+pub const RESTRICTED_REQUEST_OFFSET: usize = size_of::<Checksum>() + 1;
 
 /// The decoded body of an entry of the [`EntryKind`] with the same name.
 pub enum EntryBody<'a> {
@@ -372,6 +375,8 @@ pub enum EntryBody<'a> {
         checksum: Checksum,
         /// Whether the memory limit is the reason.
         exceeds_memory_limit: bool,
+        /// Empty unless the request is only restricted.
+        request: &'a [u8],
     },
     /// The primary's settings for the view.
     ViewStart(ViewParameters),

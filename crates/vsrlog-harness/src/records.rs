@@ -32,6 +32,8 @@ impl Account {
     pub const CREDITS_MUST_NOT_EXCEED_DEBITS: u16 = 2;
     /// The flag `linked`.
     pub const LINKED: u16 = 4;
+    /// The flag `accepts_overdraft`.
+    pub const ACCEPTS_OVERDRAFT: u16 = 8;
 }
 
 /// A movement of money between two accounts.
@@ -104,6 +106,20 @@ impl AccountControls {
     pub const CREDITS_FROZEN: u32 = 2;
     /// The flag `closed`.
     pub const CLOSED: u32 = 4;
+    /// The flag `overdraft_granted`.
+    pub const OVERDRAFT_GRANTED: u32 = 8;
+}
+
+/// The sender of a request, as far as the rules depend on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Caller {
+    /// A client that is no operator.
+    #[default]
+    Client,
+    /// An operator.
+    Operator,
+    /// Any sender before version 3 of the ledger, which had no rule about overdrafts.
+    BeforeThirdVersion,
 }
 
 /// The bounds of holds and unique references.
@@ -192,6 +208,7 @@ define_result! {
         AccountHasNoLimit = 11,
         BalanceMustBeZero = 12,
         AccountHasOpenHolds = 13,
+        OverdraftNotPermitted = 14,
     }
 }
 

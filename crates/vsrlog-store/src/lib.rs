@@ -198,7 +198,7 @@ impl<A: StoredStateMachine> StateMachine for Stored<A> {
     fn estimate_request_memory(request: &[u8]) -> RequestMemory {
         let unsaved_bytes =
             UNSAVED_BYTES_PER_REQUEST + UNSAVED_BYTES_PER_REQUEST_BYTE * request.len() as u64;
-        RequestMemory { unsaved_bytes, state_bytes: 0 }
+        RequestMemory { unsaved_bytes, ..RequestMemory::default() }
     }
 
     fn fit_memory(&mut self, limit_bytes: u64) -> MemoryBudget {

@@ -12,6 +12,7 @@ from .layouts import (
     assign_transfer_ids,
 )
 from .records import (
+    ACCEPTS_OVERDRAFT,
     ALLOW_OVERDRAFT,
     BALANCING_CREDIT,
     BALANCING_DEBIT,
@@ -24,6 +25,7 @@ from .records import (
     KEEP_OPEN,
     LINKED,
     LINKED_ACCOUNT,
+    OVERDRAFT_GRANTED,
     PENDING,
     POST_PENDING,
     UNIQUE_REFERENCE,
@@ -52,6 +54,7 @@ from .records import (
 from .replies import BatchReply, WriteReply
 
 __all__ = [
+    "ACCEPTS_OVERDRAFT",
     "ACCOUNT_DTYPE",
     "ACCOUNT_STATE_DTYPE",
     "ALLOW_OVERDRAFT",
@@ -69,6 +72,7 @@ __all__ = [
     "LINKED",
     "LINKED_ACCOUNT",
     "MAX_BATCH_SIZE",
+    "OVERDRAFT_GRANTED",
     "PENDING",
     "POST_PENDING",
     "TRANSFER_DTYPE",

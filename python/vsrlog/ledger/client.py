@@ -89,6 +89,21 @@ class AsyncLedgerClient(AsyncSession):
         operation = _native.lookup_holds(self._session, copy_batch(ids, ID_DTYPE), replica)
         return self._create_call(operation, partial(BatchReply, decode_holds))
 
+    def list_holds(
+        self,
+        account_id: int = 0,
+        *,
+        after_id: int = 0,
+        max_count: int = _native.MAX_BATCH_SIZE,
+        replica: int | None = None,
+    ) -> Call[list[Hold]]:
+        """Read the open holds of an account, or of all accounts, in a fixed, arbitrary order.
+
+        Fewer than `max_count` holds end the list. To continue, pass the last id as `after_id`.
+        """
+        operation = _native.list_holds(self._session, account_id, after_id, max_count, replica)
+        return self._create_call(operation, lambda data: list(filter(None, decode_holds(data))))
+
     def lookup_references(
         self, ledger: int, references: Iterable[int] | Buffer, *, replica: int | None = None
     ) -> Call[BatchReply[int | None]]:
@@ -239,6 +254,7 @@ class LedgerClient(Session[AsyncLedgerClient]):
     lookup_accounts = make_blocking(AsyncLedgerClient.lookup_accounts)
     lookup_transfers = make_blocking(AsyncLedgerClient.lookup_transfers)
     update_accounts = make_blocking(AsyncLedgerClient.update_accounts)
+    list_holds = make_blocking(AsyncLedgerClient.list_holds)
     lookup_holds = make_blocking(AsyncLedgerClient.lookup_holds)
     lookup_references = make_blocking(AsyncLedgerClient.lookup_references)
     get_table_usage = make_blocking(AsyncLedgerClient.get_table_usage)

@@ -12,6 +12,9 @@ CREDITS_MUST_NOT_EXCEED_DEBITS = 2
 LINKED_ACCOUNT = 4
 """The flag of an account that is created only together with the next one in its batch."""
 
+ACCEPTS_OVERDRAFT = 8
+"""The flag of an account whose limit any client may exceed with `ALLOW_OVERDRAFT`, or raise."""
+
 LINKED = 1
 """The flag of a transfer that succeeds or fails together with the next one in its batch."""
 
@@ -37,7 +40,7 @@ UNIQUE_REFERENCE = 128
 """The transfer fails if another with this flag, its ledger and its reference has succeeded."""
 
 ALLOW_OVERDRAFT = 256
-"""Skips the limits of both accounts, but not their freezes."""
+"""Skips the limit of each account that accepts overdrafts, and for an operator of both."""
 
 EXPIRED = 512
 """Marks the void by which the ledger has released an expired hold."""
@@ -53,6 +56,9 @@ CREDITS_FROZEN = 2
 
 CLOSED = 4
 """The control flag of an account that can neither pay nor receive."""
+
+OVERDRAFT_GRANTED = 8
+"""The control flag that has the effect of `ACCEPTS_OVERDRAFT`. Only an operator can set it."""
 
 
 class Account(NamedTuple):
@@ -76,7 +82,7 @@ class AccountUpdate(NamedTuple):
     expected_version: int
     """The current `version` of its `AccountState`."""
     flags: int = 0
-    """A combination of `DEBITS_FROZEN`, `CREDITS_FROZEN` and `CLOSED`."""
+    """A combination of `DEBITS_FROZEN`, `CREDITS_FROZEN`, `CLOSED` and `OVERDRAFT_GRANTED`."""
     overdraft_limit: int = 0
 
 
@@ -163,6 +169,7 @@ class AccountResult(IntEnum):
     ACCOUNT_HAS_NO_LIMIT = 11
     BALANCE_MUST_BE_ZERO = 12
     ACCOUNT_HAS_OPEN_HOLDS = 13
+    OVERDRAFT_NOT_PERMITTED = 14
 
 
 class TransferResult(IntEnum):
@@ -200,6 +207,7 @@ class TransferResult(IntEnum):
     EXCEEDS_DEBITS = 29
     HOLD_LIMIT_REACHED = 30
     REFERENCE_LIMIT_REACHED = 31
+    MEMORY_LIMIT_REACHED = 32
 
 
 class AccountState(NamedTuple):

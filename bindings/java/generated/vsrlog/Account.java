@@ -31,6 +31,9 @@ public record Account(
     /** Links the creation of an account to that of the next one in its batch. */
     public static final int LINKED = 4;
 
+    /** Any client may exceed the account's limit with the flag allow_overdraft, or raise its overdraft limit. */
+    public static final int ACCEPTS_OVERDRAFT = 8;
+
     /** Checks the fields. */
     public Account {
         java.util.Objects.requireNonNull(id, "id");

@@ -27,6 +27,9 @@ public record AccountControls(
     /** The account has a balance of zero and no open hold, and can neither pay nor receive. */
     public static final int CLOSED = 4;
 
+    /** Has the effect of the account's flag accepts_overdraft. Only an operator can set it. */
+    public static final int OVERDRAFT_GRANTED = 8;
+
     static AccountControls readFrom(ByteBuffer buffer, int offset) {
         return new AccountControls(
                 buffer.getLong(offset + 0),

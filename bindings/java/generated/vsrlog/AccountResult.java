@@ -33,7 +33,9 @@ public enum AccountResult {
     /** The debits of the account to close differ from its credits. */
     BALANCE_MUST_BE_ZERO(12),
     /** The account to close has an open hold. */
-    ACCOUNT_HAS_OPEN_HOLDS(13);
+    ACCOUNT_HAS_OPEN_HOLDS(13),
+    /** Only an operator may set overdraft_granted, or raise the overdraft_limit of an account that has neither that control nor accepts_overdraft. */
+    OVERDRAFT_NOT_PERMITTED(14);
 
     static final int BYTES = 1;
     private static final AccountResult[] VALUES_BY_CODE = new AccountResult[256];

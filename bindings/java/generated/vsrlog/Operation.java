@@ -63,7 +63,9 @@ enum Operation {
     /** Takes a StatementQuery, and returns a StatementHeader, a cursor and up to max_count StatementRows. */
     GET_STATEMENT(75),
     /** Like GetStatement, but takes the cursor of the previous page. */
-    CONTINUE_STATEMENT(76);
+    CONTINUE_STATEMENT(76),
+    /** Takes the id of an account, or 0 for all accounts, and the id of the previous page's last hold, or 0. It returns up to max_count open Holds, and fewer end the list. */
+    LIST_HOLDS(77);
 
     static final int BYTES = 1;
     private static final Operation[] VALUES_BY_CODE = new Operation[256];

@@ -60,7 +60,7 @@ public record Transfer(
     /** The transfer fails if another with this flag, its ledger and its reference has recently succeeded. */
     public static final int UNIQUE_REFERENCE = 128;
 
-    /** Skips the limits of both accounts, but not their freezes. */
+    /** Skips the limit of each account that accepts overdrafts, and for an operator of both. It skips no freeze. */
     public static final int ALLOW_OVERDRAFT = 256;
 
     /** Marks the void by which the ledger has released an expired hold. A request must not set it. */

@@ -70,6 +70,8 @@ public enum TransferResult {
     HOLD_LIMIT_REACHED(30),
     /** The ledger has max_reference_count unique references. */
     REFERENCE_LIMIT_REACHED(31),
+    /** A replica has no memory for the hold or the unique reference of this transfer or its chain; the id stays undecided. */
+    MEMORY_LIMIT_REACHED(32),
     /** The transfer was not found, or release 0.1.0 did not keep its result. */
     UNKNOWN(255);
 

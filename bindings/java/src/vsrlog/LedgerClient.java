@@ -105,6 +105,18 @@ public final class LedgerClient implements AutoCloseable {
                 createLookupDecoder(Hold.BYTES, Hold::readFrom, Hold::debitAccountId));
     }
 
+    /**
+     * Reads up to {@code maxCount} open holds of an account, or of all accounts if {@code accountId} is zero.
+     * {@code maxCount} is 1 to {@link #MAX_BATCH_SIZE}, and fewer holds end the list. {@code afterId} is zero, or the id
+     * of the previous page's last hold.
+     */
+    public CompletableFuture<List<Hold>> listHolds(Uint128 accountId, Uint128 afterId, int maxCount) {
+        return session.startCall(
+                Operation.LIST_HOLDS,
+                encodeIds(encodeRowCount(maxCount), List.of(accountId, afterId)),
+                (header, data) -> Codec.decodeItems(data, Hold.BYTES, Hold::readFrom));
+    }
+
     /** Reads the id of the transfer that has each unique reference in {@code ledger}, if that is remembered. */
     public CompletableFuture<BatchReply<Optional<Uint128>>> lookupReferences(int ledger, List<Uint128> references) {
         return session.startCall(

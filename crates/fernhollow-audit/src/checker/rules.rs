@@ -70,7 +70,8 @@ impl Books {
         let has_limit = |state: AccountState, flag| {
             state.account.flags & flag != 0
                 && !is_release(transfer)
-                && !transfer.has_flag(Transfer::ALLOW_OVERDRAFT)
+                && !(transfer.has_flag(Transfer::ALLOW_OVERDRAFT)
+                    && state.account.flags & Account::ACCEPTS_OVERDRAFT != 0)
         };
         let amount = u128::from(effect.amounts.posted + effect.amounts.held);
         let is_overdraft = payer.debits + payer.debits_pending + amount

@@ -1,8 +1,8 @@
 //! The reads of open holds and unique references, and their limits.
 
-use super::{BatchReply, LedgerClient, LedgerError, start_call};
+use super::{BatchReply, LedgerClient, LedgerError, check_batch_size, start_call};
 use crate::records::{Hold, TableLimits, TableUsage};
-use crate::wire::{Operation, ReferenceKey, encode_request};
+use crate::wire::{HoldSearch, Operation, ReferenceKey, decode_hold_page, encode_request};
 
 impl LedgerClient {
     /// Reads 1 to [`MAX_BATCH_SIZE`](crate::MAX_BATCH_SIZE) holds of any age at one op. An id without an open
@@ -13,6 +13,37 @@ impl LedgerClient {
     ) -> impl Future<Output = Result<BatchReply<Option<Hold>>, LedgerError>> + Send + use<> {
         let convert_hold = |hold: Hold| Some((hold.debit_account_id != 0).then_some(hold));
         self.lookup_keys(Operation::LookupHolds, ids, convert_hold)
+    }
+
+    /// Reads up to `max_count` open holds that debit or credit `account_id`, or of all accounts if that is 0. `max_count`
+    /// is 1 to [`MAX_BATCH_SIZE`](crate::MAX_BATCH_SIZE), and fewer holds end the list.
+    ///
+    /// Holds have a fixed, arbitrary order. Pass 0 as `after_id`, and then the id of the last hold. Each hold that stays
+    /// open meanwhile is listed exactly once.
+    pub fn list_holds(
+        &self,
+        account_id: u128,
+        after_id: u128,
+        max_count: usize,
+    ) -> impl Future<Output = Result<Vec<Hold>, LedgerError>> + Send + use<> {
+        let client = self.clone();
+        start_call(async move {
+            check_batch_size(max_count)?;
+            let (mut holds, mut first_bucket) = (Vec::new(), 0);
+            loop {
+                let free_count = (max_count - holds.len()) as u64;
+                let search =
+                    HoldSearch { account_id, after_id, first_bucket, max_count: free_count };
+                let reply =
+                    client.start_read(encode_request(Operation::ListHolds, &[search]), None);
+                let (page, next_bucket) = decode_hold_page(&reply.await?.body)?;
+                holds.extend(page);
+                if next_bucket == 0 || holds.len() >= max_count {
+                    return Ok(holds);
+                }
+                first_bucket = next_bucket;
+            }
+        })
     }
 
     /// Reads, for each of 1 to [`MAX_BATCH_SIZE`](crate::MAX_BATCH_SIZE) `references`, the id of the transfer

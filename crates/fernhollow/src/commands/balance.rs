@@ -36,8 +36,12 @@ const LEDGER_COLUMNS: &[&str] = &[
     "debit_balances",
     "credit_balances",
 ];
-pub(super) const ACCOUNT_FLAG_NAMES: &[&str] =
-    &["debits_must_not_exceed_credits", "credits_must_not_exceed_debits"];
+pub(super) const ACCOUNT_FLAG_NAMES: &[&str] = &[
+    "debits_must_not_exceed_credits",
+    "credits_must_not_exceed_debits",
+    "linked",
+    "accepts_overdraft",
+];
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -171,6 +175,9 @@ fn write_account(output: &mut RowWriter, state: &AccountState) -> std::io::Resul
         Cell::Amount(controls.overdraft_limit.into()),
         Cell::Number(controls.version.into()),
         Cell::Name(&format_flags(account.flags.into(), ACCOUNT_FLAG_NAMES)),
-        Cell::Name(&format_flags(controls.flags, &["debits_frozen", "credits_frozen", "closed"])),
+        Cell::Name(&format_flags(
+            controls.flags,
+            &["debits_frozen", "credits_frozen", "closed", "overdraft_granted"],
+        )),
     ])
 }

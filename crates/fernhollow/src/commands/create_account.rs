@@ -24,6 +24,9 @@ pub(crate) struct Arguments {
     /// Refuse transfers by which the account would have received more than it has paid.
     #[arg(long, conflicts_with = "debits_must_not_exceed_credits")]
     credits_must_not_exceed_debits: bool,
+    /// Let any client exceed the account's limit with --allow-overdraft, or raise its --overdraft-limit.
+    #[arg(long)]
+    accepts_overdraft: bool,
     /// A 64-bit number that is stored with the account.
     #[arg(long, default_value_t = 0)]
     user_data: u64,
@@ -37,6 +40,7 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let flags = combine_flags([
         (arguments.debits_must_not_exceed_credits, Account::DEBITS_MUST_NOT_EXCEED_CREDITS),
         (arguments.credits_must_not_exceed_debits, Account::CREDITS_MUST_NOT_EXCEED_DEBITS),
+        (arguments.accepts_overdraft, Account::ACCEPTS_OVERDRAFT),
     ]);
     let Arguments { id, ledger, code, user_data, format, client, .. } = arguments;
     let account = Account { id, ledger, code, flags, user_data };

@@ -1,12 +1,14 @@
-//! `fernhollow post`, `void` and `lookup-hold`.
+//! `fernhollow post`, `void`, `lookup-hold` and `list-holds`.
 
 use anyhow::Context;
-use fernhollow::{Transfer, generate_transfer_id};
+use fernhollow::{Hold, MAX_BATCH_SIZE, Transfer, generate_transfer_id};
 use vsrlog_cli::ClientArguments;
 
-use super::output::{Cell, FormatArguments};
+use super::output::{Cell, FormatArguments, RowWriter};
 use super::submission::{DetailArguments, submit_transfers};
 use super::{combine_flags, parse_id, run_with_ledger};
+
+const COLUMNS: &[&str] = &["hold", "from", "to", "ledger", "remaining"];
 
 #[derive(clap::Args)]
 pub(crate) struct ReleaseArguments {
@@ -42,6 +44,17 @@ pub(crate) struct LookupArguments {
     client: ClientArguments,
 }
 
+#[derive(clap::Args)]
+pub(crate) struct ListArguments {
+    /// The account that pays or receives [default: all accounts].
+    #[arg(value_parser = parse_id)]
+    account: Option<u128>,
+    #[command(flatten)]
+    format: FormatArguments,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
 pub(crate) fn run_post(arguments: &PostArguments) -> anyhow::Result<()> {
     let flags =
         Transfer::POST_PENDING | combine_flags([(arguments.keep_open, Transfer::KEEP_OPEN)]);
@@ -56,24 +69,49 @@ fn submit_release(arguments: &ReleaseArguments, flags: u16, amount: u64) -> anyh
     let &ReleaseArguments { pending_id, ref details, ref client } = arguments;
     let id = details.id.unwrap_or_else(generate_transfer_id);
     let transfer = Transfer { id, pending_id, amount, flags, ..Transfer::default() };
-    submit_transfers(client, details.format, &[details.add_to(transfer)])
+    submit_transfers(client, false, details.format, &[details.add_to(transfer)])
 }
 
 pub(crate) fn run_lookup(
     LookupArguments { ids, format, client }: LookupArguments,
 ) -> anyhow::Result<()> {
     let reply = run_with_ledger(&client, async |client| Ok(client.lookup_holds(&ids).await?))?;
-    let mut output = format.create_writer(&["hold", "from", "to", "ledger", "remaining"]);
+    let mut output = format.create_writer(COLUMNS);
     for (id, hold) in ids.into_iter().map(Cell::Id).zip(reply.results) {
-        let hold = hold.with_context(|| format!("transfer {id} is not an open hold"))?;
-        let [from, to] = [hold.debit_account_id, hold.credit_account_id].map(Cell::Id);
-        output.write_row(&[
-            id,
-            from,
-            to,
-            Cell::Number(hold.ledger.into()),
-            Cell::Amount(hold.remaining_amount.into()),
-        ])?;
+        write_hold(
+            &mut output,
+            hold.with_context(|| format!("transfer {id} is not an open hold"))?,
+        )?;
     }
     Ok(output.flush_rows()?)
+}
+
+pub(crate) fn run_list(
+    ListArguments { account, format, client }: ListArguments,
+) -> anyhow::Result<()> {
+    run_with_ledger(&client, async |client| {
+        if let Some(id) = account {
+            let state = client.lookup_accounts(&[id]).await?.results[0];
+            state.with_context(|| format!("account {} does not exist", Cell::Id(id)))?;
+        }
+        let (mut output, mut after_id) = (format.create_writer(COLUMNS), 0);
+        loop {
+            let holds = client.list_holds(account.unwrap_or(0), after_id, MAX_BATCH_SIZE).await?;
+            holds.iter().try_for_each(|&hold| write_hold(&mut output, hold))?;
+            match holds.get(MAX_BATCH_SIZE - 1) {
+                Some(last_hold) => after_id = last_hold.id,
+                None => return Ok(output.flush_rows()?),
+            }
+        }
+    })
+}
+
+fn write_hold(output: &mut RowWriter, hold: Hold) -> std::io::Result<()> {
+    output.write_row(&[
+        Cell::Id(hold.id),
+        Cell::Id(hold.debit_account_id),
+        Cell::Id(hold.credit_account_id),
+        Cell::Number(hold.ledger.into()),
+        Cell::Amount(hold.remaining_amount.into()),
+    ])
 }

@@ -4,12 +4,14 @@ use std::time::{Duration, Instant};
 
 use fernhollow::wire::ReplyError;
 use fernhollow::{LedgerClient, LedgerError, Refusal, TableLimits, TableUsage};
+use vsrlog::status::MemoryStatus;
 use vsrlog_cli::{ClientArguments, convert_later_error};
 
 use super::output::{Cell, FormatArguments};
 use super::{parse_seconds, run_with_ledger};
 
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -52,10 +54,18 @@ async fn update_limits(
     }
 }
 
+/// Returns the memory of the primary's state. The limits of the tables do not depend on it, so an error yields `None`.
+async fn find_memory(client: &LedgerClient) -> Option<MemoryStatus> {
+    let call = client.get_log_client().find_serving_status();
+    tokio::time::timeout(STATUS_TIMEOUT, call).await.ok()?.ok()?.memory
+}
+
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { max_holds, max_references, reference_age, format, client } = arguments;
-    let usage = if (max_holds, max_references, reference_age) == (None, None, None) {
-        run_with_ledger(&client, async |client| Ok(client.get_table_usage().await?))?
+    let (usage, memory) = if (max_holds, max_references, reference_age) == (None, None, None) {
+        run_with_ledger(&client, async |client| {
+            Ok((client.get_table_usage().await?, find_memory(&client).await))
+        })?
     } else {
         client.run_with_operator(async |client| {
             let (timeout, client) = (client.get_timeout(), LedgerClient::new(client.clone()));
@@ -73,21 +83,28 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                      start and upgrade every member, or pass all of --max-holds, --max-references and --reference-age"
                 );
             }
-            client.get_table_usage().await.map_err(|error| match error {
+            let usage = client.get_table_usage().await.map_err(|error| match error {
                 LedgerError::Client(error) => {
                     convert_later_error(error, "the limits are changed, but cannot be read")
                 }
                 error => error.into(),
-            })
+            })?;
+            Ok((usage, find_memory(&client).await))
         })?
     };
     let TableUsage { hold_count, expired_hold_count, reference_count, limits, .. } = usage;
     let TableLimits { max_hold_count, max_reference_count, reference_age_s } = limits;
     let age = humantime::format_duration(Duration::from_secs(reference_age_s));
-    let text = format!(
+    let mut text = format!(
         "Open holds: {hold_count} of at most {max_hold_count}\nExpired holds: {expired_hold_count}\n\
          Unique references: {reference_count} of at most {max_reference_count}, each for {age}"
     );
+    if let Some(MemoryStatus { state_bytes, max_state_bytes, .. }) = memory {
+        let (state_mib, max_state_mib) = (state_bytes >> 20, max_state_bytes >> 20);
+        text += &format!(
+            "\nMemory of accounts, holds and references: {state_mib} of at most {max_state_mib} MiB on the primary"
+        );
+    }
     let columns =
         &["holds", "max_holds", "expired_holds", "references", "max_references", "reference_age_s"];
     let counts = [

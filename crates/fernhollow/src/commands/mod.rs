@@ -33,6 +33,18 @@ fn run_with_ledger<T>(
     arguments.run_with_client(async |client| action(LedgerClient::new(client.clone())).await)
 }
 
+/// Like [`run_with_ledger`], with the operator's certificate if `is_operator`.
+fn run_with_role<T>(
+    arguments: &ClientArguments,
+    is_operator: bool,
+    action: impl AsyncFnOnce(LedgerClient) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    if !is_operator {
+        return run_with_ledger(arguments, action);
+    }
+    arguments.run_with_operator(async |client| action(LedgerClient::new(client.clone())).await)
+}
+
 /// Returns the union of the flags that are selected.
 fn combine_flags<const N: usize>(flags: [(bool, u16); N]) -> u16 {
     flags.iter().filter(|(is_selected, _)| *is_selected).fold(0, |union, (_, flag)| union | flag)

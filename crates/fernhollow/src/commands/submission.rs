@@ -9,7 +9,7 @@ use vsrlog::Execution;
 use vsrlog_cli::{ClientArguments, Interrupted, watch_stop_signals};
 
 use super::output::{Cell, FormatArguments};
-use super::{combine_flags, parse_date, parse_id, run_with_ledger};
+use super::{combine_flags, parse_date, parse_id, run_with_role};
 
 #[derive(clap::Args)]
 pub(super) struct DetailArguments {
@@ -49,11 +49,12 @@ impl DetailArguments {
 /// Executes one transfer or one chain, and prints the outcome.
 pub(super) fn submit_transfers(
     client: &ClientArguments,
+    is_operator: bool,
     format: FormatArguments,
     transfers: &[Transfer],
 ) -> anyhow::Result<()> {
     let first_id = Uuid::from_u128(transfers[0].id);
-    let reply = run_with_ledger(client, async |client| {
+    let reply = run_with_role(client, is_operator, async |client| {
         let advice = format!("repeat the command with --id {first_id} to learn the result");
         let stop_signal = watch_stop_signals()?;
         tokio::select! {
@@ -89,6 +90,13 @@ pub(super) fn submit_transfers(
         if failure == TransferResult::DuplicateReference {
             bail!(
                 "{subject} failed: {failure}; `lookup-transfer --by-reference` shows that transfer"
+            );
+        }
+        let is_limit =
+            matches!(failure, TransferResult::ExceedsCredits | TransferResult::ExceedsDebits);
+        if is_limit && transfer.has_flag(Transfer::ALLOW_OVERDRAFT) {
+            bail!(
+                "{subject} failed: {failure}; that account does not accept overdrafts, so pass --operator"
             );
         }
         if failure != TransferResult::IdOutOfWindow {

@@ -36,9 +36,12 @@ pub(crate) struct Arguments {
     /// Lower the amount to what brings the account that receives up to a balance of zero.
     #[arg(long)]
     balancing_credit: bool,
-    /// Skip the limits of both accounts, but not their freezes.
+    /// Skip the limit of each account that accepts overdrafts, or with --operator of both. It skips no freeze.
     #[arg(long)]
     allow_overdraft: bool,
+    /// Use the operator's certificate.
+    #[arg(long)]
+    operator: bool,
     #[command(flatten)]
     details: DetailArguments,
     /// A further plain transfer, which succeeds or fails together with this one:
@@ -66,7 +69,8 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         (arguments.balancing_credit, Transfer::BALANCING_CREDIT),
         (arguments.allow_overdraft, Transfer::ALLOW_OVERDRAFT),
     ]);
-    let Arguments { from, to, amount, ledger, code, details, links, client, .. } = arguments;
+    let Arguments { from, to, amount, ledger, code, details, links, operator, client, .. } =
+        arguments;
     let timeout_s = arguments.expires_after.unwrap_or(0);
     let first_id = details.id.unwrap_or_else(generate_transfer_id);
     let last_index = links.len() as u128;
@@ -84,7 +88,7 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut transfers: Vec<_> = (0..).zip(links).map(to_transfer).collect();
     transfers[0] =
         details.add_to(Transfer { flags: transfers[0].flags | flags, timeout_s, ..transfers[0] });
-    submit_transfers(&client, details.format, &transfers)
+    submit_transfers(&client, operator, details.format, &transfers)
 }
 
 fn parse_link(text: &str) -> anyhow::Result<Link> {

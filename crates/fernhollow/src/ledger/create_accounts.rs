@@ -1,28 +1,31 @@
 //! The rules of `create_accounts`, in the order of `docs/ledger.md`.
 
 use foldhash::HashSet;
+use vsrlog::ApplyContext;
 use zerocopy::Unalign;
 
 use super::accounts::{AccountInserter, MAX_ACCOUNT_COUNT};
 use super::tables::AccountStatus;
-use super::{Ledger, SIXTH_FORMAT, digest};
+use super::{Ledger, SIXTH_FORMAT, THIRD_VERSION, digest, get_rule_version};
 use crate::records::Account;
 use crate::results::AccountResult;
 use crate::wire::encode_results;
 
 /// The number of accounts whose cache lines are prefetched together.
 const GROUP_SIZE: usize = 128;
-const LIMIT_FLAGS: u16 =
-    Account::DEBITS_MUST_NOT_EXCEED_CREDITS | Account::CREDITS_MUST_NOT_EXCEED_DEBITS;
 
 impl Ledger {
     pub(super) fn create_accounts(
         &mut self,
+        context: &ApplyContext,
         accounts: &[Unalign<Account>],
-        format: u32,
     ) -> Vec<u8> {
         let max_account_count = self.limits.max_account_count.min(MAX_ACCOUNT_COUNT) as usize;
-        let rules = AccountRules { max_account_count, format };
+        let rules = AccountRules {
+            max_account_count,
+            format: context.format,
+            version: get_rule_version(context),
+        };
         let (mut results, mut prefetched_count) = (Vec::with_capacity(accounts.len()), 0);
         let mut table = self.accounts.begin_insertions();
         for chain in accounts.chunk_by(|account, _| rules.is_linked(account)) {
@@ -62,6 +65,7 @@ struct AccountRules {
     max_account_count: usize,
     /// Before the sixth, an account had one flag and no user data.
     format: u32,
+    version: u32,
 }
 
 impl AccountRules {
@@ -108,8 +112,12 @@ impl AccountRules {
         if account.id == 0 {
             return AccountResult::IdMustNotBeZero;
         }
+        let consent_flag =
+            if self.version >= THIRD_VERSION { Account::ACCEPTS_OVERDRAFT } else { 0 };
         let has_reserved_field = match self.format {
-            SIXTH_FORMAT.. => account.flags & !(LIMIT_FLAGS | Account::LINKED) != 0,
+            SIXTH_FORMAT.. => {
+                account.flags & !(Account::LIMIT_FLAGS | Account::LINKED | consent_flag) != 0
+            }
             _ => {
                 account.user_data != 0
                     || account.flags & !Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0
@@ -118,7 +126,7 @@ impl AccountRules {
         if has_reserved_field {
             return AccountResult::ReservedField;
         }
-        if account.flags & LIMIT_FLAGS == LIMIT_FLAGS {
+        if account.flags & Account::LIMIT_FLAGS == Account::LIMIT_FLAGS {
             return AccountResult::FlagsAreMutuallyExclusive;
         }
         match table.find_account(account.id) {

@@ -10,10 +10,12 @@ use std::time::Duration;
 use vsrlog::{ApplyContext, Deadline};
 
 use super::Ledger;
+use super::account_fields::FieldTable;
 use super::accounts::AccountRow;
 use super::batch::TransferBatch;
 use super::chains::TransferExecutor;
 use super::digest::compute_transfer_term;
+use super::permissions::Permissions;
 use super::tables::{AccountStatus, OpenHold, Tables};
 use super::totals::{CREDIT, DEBIT, Posting, TotalTable, locate_total};
 use crate::records::{AccountControls, Amounts, Transfer};
@@ -130,6 +132,7 @@ fn select_indexes(
 pub(super) struct TableExecutor<'a> {
     context: &'a ApplyContext,
     batch: &'a TransferBatch,
+    fields: &'a FieldTable,
     totals: &'a mut TotalTable,
     tables: &'a mut Tables,
     total_amount: u128,
@@ -178,6 +181,7 @@ impl<'a> TableExecutor<'a> {
     pub(super) fn new(
         context: &'a ApplyContext,
         batch: &'a TransferBatch,
+        fields: &'a FieldTable,
         totals: &'a mut TotalTable,
         tables: &'a mut Tables,
         total_amount: u128,
@@ -187,6 +191,7 @@ impl<'a> TableExecutor<'a> {
         Self {
             context,
             batch,
+            fields,
             totals,
             tables,
             total_amount,
@@ -262,9 +267,10 @@ impl<'a> TableExecutor<'a> {
         };
         let total_amount = (self.total_amount.checked_add(amounts.posted.into()))
             .ok_or(TransferResult::Overflow)?;
-        if !transfer.has_flag(RELEASE_FLAGS | Transfer::ALLOW_OVERDRAFT) {
+        if !transfer.has_flag(RELEASE_FLAGS) {
             let has_debit_limit = self.batch.accounts[index].are_deciding[DEBIT];
-            self.check_account_limits(rows, has_debit_limit, amounts.posted + amounts.held)?;
+            let amount = amounts.posted + amounts.held;
+            self.check_account_limits(&transfer, rows, has_debit_limit, amount)?;
         }
         self.check_table_limits(&transfer)?;
 
@@ -366,6 +372,7 @@ impl<'a> TableExecutor<'a> {
     #[inline(always)]
     fn check_account_limits(
         &self,
+        transfer: &Transfer,
         rows: [AccountRow; 2],
         has_debit_limit: bool,
         amount: u64,
@@ -374,6 +381,11 @@ impl<'a> TableExecutor<'a> {
             let status = self.tables.statuses.get_status(rows[side]);
             self.compute_headroom(&status, side, status.controls.overdraft_limit)
                 >= Some(amount.into())
+                || transfer.has_flag(Transfer::ALLOW_OVERDRAFT)
+                    && Permissions::from_context(self.context).permits_overdraft(
+                        self.fields.get_fields(rows[side]).flags,
+                        status.controls,
+                    )
         };
         require_that(!has_debit_limit || has_headroom(DEBIT), TransferResult::ExceedsCredits)?;
         let (statuses, row) = (&self.tables.statuses, rows[CREDIT]);

@@ -11,10 +11,11 @@
 //! `journal/memory-limits.md` has the figures.
 
 use vsrlog::CheckpointError;
-use vsrlog::resources::{MemoryBudget, RequestMemory};
+use vsrlog::resources::{LimitPolicy, MemoryBudget, RequestMemory};
+use zerocopy::Unalign;
 
 use super::tables::Tables;
-use crate::records::{Account, Transfer};
+use crate::records::{Account, AccountControls, AccountUpdate, Transfer};
 use crate::wire::{PackedTransfers, Write, count_plain_transfers};
 
 /// An account's part of the hash table, and its totals.
@@ -45,7 +46,10 @@ pub(super) fn compute_table_bytes(tables: &Tables) -> u64 {
 
 pub(super) fn estimate_request_memory(request: &[u8]) -> RequestMemory {
     if let Some(count) = count_plain_transfers(request) {
-        return RequestMemory { unsaved_bytes: count as u64 * BYTES_PER_RECORD, state_bytes: 0 };
+        return RequestMemory {
+            unsaved_bytes: count as u64 * BYTES_PER_RECORD,
+            ..RequestMemory::default()
+        };
     }
     let (status_count, other_bytes) = match Write::decode(request) {
         Ok(Write::CreateTransfers(transfers)) => return estimate_transfer_memory(&transfers),
@@ -62,19 +66,35 @@ pub(super) fn estimate_request_memory(request: &[u8]) -> RequestMemory {
             )
         }
         Ok(Write::StoreIndexEntries(item)) => {
-            return RequestMemory { unsaved_bytes: item.len() as u64, state_bytes: 0 };
+            return RequestMemory { unsaved_bytes: item.len() as u64, ..RequestMemory::default() };
         }
-        Ok(Write::UpdateAccounts(updates)) => (updates.len() as u64, 0),
+        Ok(Write::UpdateAccounts(updates)) => return estimate_update_memory(updates),
         _ => (0, 0),
     };
     RequestMemory {
         unsaved_bytes: status_count * BYTES_PER_CHANGE,
         state_bytes: status_count * BYTES_PER_STATUS + other_bytes,
+        limit_policy: LimitPolicy::Refuse,
     }
 }
 
+/// Only the first update of an account can give it a status. A freeze or a closing must succeed at the limit too.
+fn estimate_update_memory(updates: &[Unalign<AccountUpdate>]) -> RequestMemory {
+    let first_updates =
+        updates.iter().map(Unalign::get).filter(|update| update.expected_version == 0);
+    let are_restrictions =
+        first_updates.clone().all(|update| update.flags & AccountControls::RESTRICTION_FLAGS != 0);
+    RequestMemory {
+        unsaved_bytes: updates.len() as u64 * BYTES_PER_CHANGE,
+        state_bytes: first_updates.count() as u64 * BYTES_PER_STATUS,
+        limit_policy: if are_restrictions { LimitPolicy::UseReserve } else { LimitPolicy::Refuse },
+    }
+}
+
+/// A client merges the transfers of several callers, so at the limit those that need no memory still execute.
 fn estimate_transfer_memory(transfers: &PackedTransfers<'_>) -> RequestMemory {
-    let mut memory = RequestMemory::default();
+    let mut memory =
+        RequestMemory { limit_policy: LimitPolicy::Restrict, ..RequestMemory::default() };
     for flags in transfers.iter_flags() {
         let select_size = |flag, size| if flags & flag != 0 { size } else { 0 };
         let hold_flags = Transfer::PENDING | Transfer::POST_PENDING | Transfer::VOID_PENDING;
@@ -201,6 +221,8 @@ impl MemoryUse {
             uncaptured_bytes: self.uncaptured_bytes,
             state_bytes,
             max_state_bytes,
+            // This is over 500,000 statuses, however the load has lowered `max_state_bytes`.
+            reserve_bytes: min_working_bytes / 2 + self.extra_bytes as u64,
         };
         (budget, CacheLimits::new(working_bytes))
     }

@@ -1,32 +1,42 @@
 //! The rules of `update_accounts`, in the order of `docs/ledger.md`.
 
+use vsrlog::ApplyContext;
 use zerocopy::Unalign;
 
-use super::Ledger;
 use super::accounts::AccountRow;
+use super::permissions::Permissions;
 use super::tables::AccountStatus;
-use crate::records::{AccountControls, AccountUpdate};
+use super::{Ledger, THIRD_VERSION, get_rule_version};
+use crate::records::{Account, AccountControls, AccountUpdate};
 use crate::results::AccountResult;
 use crate::wire::encode_results;
 
-const VALID_FLAGS: u32 =
-    AccountControls::DEBITS_FROZEN | AccountControls::CREDITS_FROZEN | AccountControls::CLOSED;
-
 impl Ledger {
-    pub(super) fn update_accounts(&mut self, updates: &[Unalign<AccountUpdate>]) -> Vec<u8> {
+    pub(super) fn update_accounts(
+        &mut self,
+        context: &ApplyContext,
+        updates: &[Unalign<AccountUpdate>],
+    ) -> Vec<u8> {
         self.size_estimate.add_status_count(updates.len());
         let rows = self.find_account_rows(updates.iter().map(|update| update.get().id));
         let results: Vec<_> = updates
             .iter()
             .zip(rows)
-            .map(|(update, row)| self.update_account(update.get(), row))
+            .map(|(update, row)| self.update_account(context, update.get(), row))
             .collect();
         encode_results(self.get_time(), &results)
     }
 
-    fn update_account(&mut self, update: AccountUpdate, row: Option<AccountRow>) -> AccountResult {
+    fn update_account(
+        &mut self,
+        context: &ApplyContext,
+        update: AccountUpdate,
+        row: Option<AccountRow>,
+    ) -> AccountResult {
         let AccountUpdate { overdraft_limit, expected_version, flags, .. } = update;
-        if flags & !VALID_FLAGS != 0 {
+        let has_grants = get_rule_version(context) >= THIRD_VERSION;
+        let grant_flag = if has_grants { AccountControls::OVERDRAFT_GRANTED } else { 0 };
+        if flags & !(AccountControls::RESTRICTION_FLAGS | grant_flag) != 0 {
             return AccountResult::ReservedField;
         }
         let Some(row) = row else { return AccountResult::AccountNotFound };
@@ -34,12 +44,20 @@ impl Ledger {
         let controls =
             AccountControls { overdraft_limit, version: expected_version.wrapping_add(1), flags };
         let is_closing = flags & AccountControls::CLOSED != 0;
+        let account_flags = self.accounts.get_fields().get_fields(row).flags;
+        let permissions = Permissions::from_context(context);
+        let adds_grant = flags & !status.controls.flags & grant_flag != 0;
+        let raises_limit = overdraft_limit > status.controls.overdraft_limit;
         if status.controls == controls {
             AccountResult::Exists
         } else if status.controls.version != expected_version {
             AccountResult::VersionMismatch
-        } else if overdraft_limit != 0 && self.accounts.get_fields().get_fields(row).flags == 0 {
+        } else if overdraft_limit != 0 && account_flags & Account::LIMIT_FLAGS == 0 {
             AccountResult::AccountHasNoLimit
+        } else if adds_grant && !permissions.may_override_limits
+            || raises_limit && !permissions.permits_overdraft(account_flags, status.controls)
+        {
+            AccountResult::OverdraftNotPermitted
         } else if is_closing && totals.debits != totals.credits {
             AccountResult::BalanceMustBeZero
         } else if is_closing && status.hold_count != 0 {

@@ -22,9 +22,9 @@ use self::history::{HistoryQuery, HistoryWrite, decode_single_item};
 pub use self::items::ReplyItem;
 pub use self::transfers::PackedTransfers;
 pub(crate) use self::transfers::TransferItem;
-use crate::formats::{FIFTH_FORMAT, FIRST_FORMAT, SECOND_VERSION, SIXTH_FORMAT};
+use crate::formats::{FIFTH_FORMAT, FIRST_FORMAT, SECOND_VERSION, SIXTH_FORMAT, THIRD_VERSION};
 use crate::records::{
-    Account, AccountUpdate, OptionalWords, TableLimits, Transfer, define_records,
+    Account, AccountUpdate, Hold, OptionalWords, TableLimits, Transfer, define_records,
 };
 use crate::results::Refusal;
 
@@ -107,6 +107,9 @@ pub enum Operation {
     CreateGuardedTransfers = 31,
     /// A write whose item is the expected current [`TableLimits`], followed by the new ones.
     ReplaceTableLimits = 32,
+    /// A read whose item is a [`HoldSearch`]. Its reply has [`Hold`]s, followed by the next bucket as a
+    /// u64, which is 0 after the last one.
+    ListHolds = 33,
 }
 
 define_records! {
@@ -118,6 +121,17 @@ define_records! {
         ledger: u32,
         /// Zero.
         reserved: [u32; 3],
+    }
+    /// The item of [`Operation::ListHolds`]. Holds are ordered by a bucket that depends on their id, and then by id.
+    HoldSearch {
+        /// The account on either side, or 0 for all accounts.
+        account_id: u128,
+        /// Unless it is 0, only the holds after this id are returned.
+        after_id: u128,
+        /// The first bucket to search.
+        first_bucket: u64,
+        /// The reply has at most this many holds, and at most [`MAX_BATCH_SIZE`].
+        max_count: u64,
     }
     /// The condition under which a batch of transfers executes. By creating an account, one client can thus fence
     /// the batches of another, also those that are already in transit.
@@ -251,7 +265,7 @@ impl<'a> Write<'a> {
     /// Validates and decodes the body of a log entry.
     #[inline]
     pub fn decode(body: &'a [u8]) -> Result<Self, Refusal> {
-        Self::decode_supported(body, SIXTH_FORMAT, SECOND_VERSION)
+        Self::decode_supported(body, SIXTH_FORMAT, THIRD_VERSION)
     }
 
     /// Refuses the operations that `format` or `version` did not have, so that their entries replay with their results.
@@ -327,6 +341,7 @@ pub(crate) enum Query<'a> {
     LookupTransfers(&'a [Unalign<u128>]),
     FindStoredIds(&'a [Unalign<u128>]),
     LookupHolds(&'a [Unalign<u128>]),
+    ListHolds(HoldSearch),
     LookupReferences(&'a [Unalign<ReferenceKey>]),
     GetSummary,
     GetTableUsage,
@@ -344,6 +359,8 @@ impl<'a> Query<'a> {
             decode_batch(&header, items).map(Self::FindStoredIds)
         } else if header.operation == Operation::LookupHolds as u8 {
             decode_batch(&header, items).map(Self::LookupHolds)
+        } else if header.operation == Operation::ListHolds as u8 {
+            decode_single_item(&header, items).map(Self::ListHolds)
         } else if header.operation == Operation::LookupReferences as u8 {
             decode_batch(&header, items).map(Self::LookupReferences)
         } else if header.operation == Operation::GetSummary as u8 {
@@ -485,6 +502,15 @@ pub(crate) fn decode_reply_range<T: ReplyItem, U>(
     decode_reply_items(body, item_count, |items| {
         items::read_item_range(items, item_count, item_indexes)?.map(convert_item).collect()
     })
+}
+
+/// Decodes the reply to [`Operation::ListHolds`] into its holds and the next bucket.
+pub fn decode_hold_page(body: &[u8]) -> Result<(Vec<Hold>, u64), ReplyError> {
+    let (_, page) = decode_reply_body(body, |hold_count, rest| {
+        let (holds, next_bucket) = u64::read_from_suffix(rest).ok()?;
+        Some((items::read_items(holds, hold_count)?.collect(), next_bucket))
+    })?;
+    Ok(page)
 }
 
 /// Returns the time of a reply, also of a refusal.

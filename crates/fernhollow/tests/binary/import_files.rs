@@ -254,7 +254,7 @@ fn export_of_accounts_keeps_no_marker_and_loses_no_overdraft_limit() {
     target.import_file(&format!("{arguments} --decimals 2"), rows);
     assert_eq!(target.get_balance("2"), 505);
 
-    source.run_client("update-account 2 --overdraft-limit 500");
+    source.run_client("update-account 2 --overdraft-limit 500 --operator");
     let accounts = source.run_client("export-accounts --csv");
     target.expect_import_error("accounts", &accounts, "invalid overdraft_limit");
 }

@@ -120,7 +120,7 @@ fn account_is_frozen_swept_and_closed() {
     let cluster = TestCluster::create(1);
     let _processes = cluster.start_replicas();
     cluster.create_initial_balance();
-    cluster.run_client("update-account 2 --overdraft-limit 50");
+    cluster.run_client("update-account 2 --overdraft-limit 50 --operator");
     cluster.run_client("transfer --from 2 --to 1 --amount 150");
     cluster.expect_failure("transfer --from 2 --to 1 --amount 1", "exceeds_credits");
     cluster.run_client("transfer --from 1 --to 2 --amount 80");
@@ -206,4 +206,49 @@ fn statement_and_trial_balance_read_stored_and_unsaved_transfers() {
     let op = &rows[2]["op"];
     let expected = format!("{op},1,2,130,130,5,5,70,70\n{op},392,1,0,0,0,0,0,0\n");
     assert!(cluster.run_client(&format!("trial-balance --at-op {op} --csv")).ends_with(&expected));
+}
+
+#[test]
+fn overdraft_needs_the_consent_of_the_account_or_an_operator() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    cluster.run_client("create-account 3 --no-overdraft --accepts-overdraft");
+    let overdraft = "transfer --to 1 --amount 1000 --allow-overdraft --from";
+    cluster.expect_failure(&format!("{overdraft} 2"), "does not accept overdrafts");
+    cluster.expect_failure("update-account 2 --overdraft-limit 1000", "overdraft_not_permitted");
+    cluster.expect_failure("update-account 2 --overdraft-granted true", "overdraft_not_permitted");
+    cluster
+        .expect_failure("create-account 2 --no-overdraft --accepts-overdraft", "different_fields");
+    assert_eq!(cluster.get_balance("2"), 100);
+
+    cluster.run_client(&format!("{overdraft} 3"));
+    cluster.run_client(&format!("{overdraft} 2 --operator"));
+    cluster.run_client("update-account 2 --overdraft-granted true --operator");
+    cluster.run_client("update-account 2 --credits-frozen true");
+    cluster.run_client(&format!("{overdraft} 2"));
+    cluster.run_client("update-account 2 --overdraft-granted false");
+    cluster.expect_failure(&format!("{overdraft} 2"), "exceeds_credits");
+    assert_eq!([cluster.get_balance("2"), cluster.get_balance("3")], [-1_900, -1_000]);
+}
+
+#[test]
+fn open_hold_is_listed_after_its_history_is_deleted() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.run_client("create-account 1");
+    cluster.run_client("create-account 2");
+    let output = cluster.run_client("transfer --from 2 --to 1 --amount 60 --pending --json");
+    let hold: serde_json::Value = serde_json::from_str(&output).unwrap();
+    let (id, op) = (hold["id"].as_str().unwrap(), hold["op"].as_u64().unwrap());
+    cluster.run_client(&format!("delete-history --before-op {}", op + 1));
+
+    cluster.expect_failure("update-account 2 --closed true", "`list-holds 2` shows");
+    let expected = format!("hold,from,to,ledger,remaining\n{id},2,1,1,60\n");
+    for account in ["", "1", "2"] {
+        assert_eq!(cluster.run_client(format!("list-holds --csv {account}").trim_end()), expected);
+    }
+    cluster.expect_failure("list-holds 3", "account 3 does not exist");
+    cluster.run_client(&format!("void {id}"));
+    cluster.run_client("update-account 2 --closed true");
 }

@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 
 use fernhollow::wire::ReplyError;
 use fernhollow::{
-    Account, LedgerClient, LedgerError, Refusal, Transfer, TransferResult, generate_transfer_id,
+    Account, AccountControls, AccountResult, AccountUpdate, LedgerClient, LedgerError, Refusal,
+    Transfer, TransferResult, generate_transfer_id,
 };
 use tokio::task::JoinSet;
-use vsrlog::Client;
+use vsrlog::{Client, ReplicaId};
 use vsrlog_harness::launcher::ReplicaProcesses;
 
-use crate::fixture::{TestCluster, wait_until};
+use crate::fixture::{TestCluster, expect_error, wait_until};
 
 const BATCH_SIZE: u128 = 8_000;
 
@@ -46,6 +47,27 @@ fn build_batch() -> Vec<Transfer> {
         ..Transfer::default()
     };
     Vec::from_iter((0..BATCH_SIZE).map(build_transfer))
+}
+
+fn is_memory_refusal(error: &LedgerError) -> bool {
+    matches!(error, LedgerError::Reply(ReplyError::Refused(Refusal::MemoryLimitReached)))
+}
+
+/// Adds unique references until not even one fits.
+async fn fill_memory(ledger: &LedgerClient) {
+    for batch_size in [8_000, 100, 1] {
+        let error = loop {
+            let mut transfers = build_batch();
+            transfers.truncate(batch_size);
+            for transfer in &mut transfers {
+                (transfer.flags, transfer.reference) = (Transfer::UNIQUE_REFERENCE, transfer.id);
+            }
+            if let Err(error) = ledger.create_transfers(&transfers).await {
+                break error;
+            }
+        };
+        assert!(is_memory_refusal(&error), "{error}");
+    }
 }
 
 async fn create_transfers(ledger: &LedgerClient, batch_count: i128) {
@@ -123,8 +145,7 @@ async fn accounts_that_one_backup_cannot_hold_are_refused_and_transfers_commit()
 
     let error = create_accounts(&ledger, 40..80).await.unwrap_err();
 
-    let expected = ReplyError::Refused(Refusal::MemoryLimitReached);
-    assert!(matches!(&error, LedgerError::Reply(actual) if *actual == expected), "{error}");
+    assert!(is_memory_refusal(&error), "{error}");
     create_transfers(&ledger, 1).await;
     // A replay without the limit has the same results.
     let account_count = ledger.get_summary().await.unwrap().summary.account_count;
@@ -132,6 +153,61 @@ async fn accounts_that_one_backup_cannot_hold_are_refused_and_transfers_commit()
     let _processes = cluster.start_replicas();
     assert_eq!(ledger.get_summary().await.unwrap().summary.account_count, account_count);
     create_accounts(&ledger, 40..80).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn memory_limit_is_reported_and_stops_neither_freezes_nor_plain_transfers() {
+    let mut cluster = TestCluster::create(1);
+    cluster.edit_config(|config| config.storage.memory_limit_mib = Some(200));
+    let processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let ledger = cluster.connect_ledger().await;
+    create_accounts(&ledger, 0..1).await.unwrap();
+    fill_memory(&ledger).await;
+
+    expect_error(&mut cluster.build_client_command("status"), "has reached its memory limit");
+    assert!(cluster.run_client("limits").contains("Memory of accounts, holds and references"));
+    let memory = ledger.get_log_client().get_status(ReplicaId(0)).await.unwrap().memory.unwrap();
+    assert!(memory.is_almost_full() && memory.refusal_count >= 3, "{memory:?}");
+
+    // These calls share their ops. A checkpoint can free memory for some holds.
+    let balance = cluster.get_balance("2");
+    let calls = Vec::from_iter(build_batch().into_iter().zip(0..).map(|(transfer, index)| {
+        let flags = if index % 10 == 0 { Transfer::PENDING } else { 0 };
+        (flags, ledger.create_transfers(&[Transfer { flags, ..transfer }]))
+    }));
+    for (flags, call) in calls {
+        match call.await {
+            Ok(reply) => assert_eq!(reply.results, [TransferResult::Ok]),
+            Err(error) => assert!(flags != 0 && is_memory_refusal(&error), "{error}"),
+        }
+    }
+    assert_eq!(cluster.get_balance("2"), balance + 7_200);
+
+    fill_memory(&ledger).await;
+    let freezes = Vec::from_iter((1..=BATCH_SIZE).map(|id| AccountUpdate {
+        id,
+        flags: AccountControls::DEBITS_FROZEN,
+        ..AccountUpdate::default()
+    }));
+    let results = ledger.update_accounts(&freezes).await.unwrap().results;
+    assert!(results.iter().all(|&result| result == AccountResult::Ok));
+    let results = ledger.create_transfers(&build_batch()[..1]).await.unwrap().results;
+    assert_eq!(results, [TransferResult::DebitsFrozen]);
+    cluster.run_client("update-account 1 --debits-frozen false");
+
+    // A replay without the limit has the same results.
+    let state =
+        (ledger.get_summary().await.unwrap().summary, ledger.get_table_usage().await.unwrap());
+    processes.kill_replica(0);
+    drop(processes);
+    cluster.edit_config(|config| config.storage.memory_limit_mib = None);
+    let _processes = cluster.start_replicas();
+    assert_eq!(
+        (ledger.get_summary().await.unwrap().summary, ledger.get_table_usage().await.unwrap()),
+        state
+    );
+    cluster.run_client("status");
 }
 
 #[tokio::test(flavor = "multi_thread")]

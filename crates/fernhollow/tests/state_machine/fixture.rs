@@ -13,8 +13,8 @@ use fernhollow::{
 use vsrlog::chunks::ChunkId;
 use vsrlog::testing::answer_query;
 use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, OpNumber, Snapshot, StateMachine,
-    Timestamp,
+    ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, ClientIdentity, OpNumber,
+    Snapshot, StateMachine, Timestamp,
 };
 
 use crate::store::TestStore;
@@ -30,6 +30,9 @@ pub(crate) struct TestLedger {
     pub(crate) now_ms: u64,
     pub(crate) running_time: Duration,
     pub(crate) version: u32,
+    pub(crate) is_operator: bool,
+    /// Whether the primary restricts the next requests for lack of memory.
+    pub(crate) exceeds_memory_limit: bool,
     /// The op number of the last write.
     pub(crate) op: OpNumber,
     /// The header of the last reply to a batch of transfers.
@@ -55,6 +58,8 @@ impl TestLedger {
             now_ms: START_MS,
             running_time: Duration::ZERO,
             version: 1,
+            is_operator: true,
+            exceeds_memory_limit: false,
             op: OpNumber(0),
             time,
             format: crate::second_format::get_default_format(),
@@ -120,6 +125,9 @@ impl TestLedger {
         let mut context = ApplyContext::new(self.op, Timestamp(self.now_ms * 1_000_000));
         (context.format, context.history_budget_bytes) = (self.format, self.history_budget_bytes);
         (context.running_time, context.version) = (self.running_time, self.version);
+        context.caller = ClientIdentity::new(0, self.is_operator);
+        context.exceeds_memory_limit = self.exceeds_memory_limit;
+        context.is_refused = self.exceeds_memory_limit;
         context
     }
 
@@ -141,7 +149,7 @@ impl TestLedger {
         // As in a replica, all calls for one request receive the same buffer.
         let (request, prepared) = match early_value {
             Some(index) => self.prepared.remove(index),
-            None if self.op.0.is_multiple_of(3) => (request, None),
+            None if self.op.0.is_multiple_of(3) || self.exceeds_memory_limit => (request, None),
             None => (request.clone(), self.ledger.prepare(&request)),
         };
         let request = &request[..];

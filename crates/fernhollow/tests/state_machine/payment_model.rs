@@ -14,7 +14,7 @@ use fernhollow::{
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use vsrlog_harness::records::{self, Batch};
+use vsrlog_harness::records::{self, Batch, Caller};
 use vsrlog_harness::verifier::ReferenceLedger;
 
 use crate::conversion::{export_account, export_account_state, export_summary, export_transfer};
@@ -41,11 +41,11 @@ pub(crate) struct Model {
 impl Model {
     /// Returns the model after `step_count` random steps.
     pub(crate) fn generate(seed: u64, step_count: usize) -> Self {
-        Self::generate_with_upgrade(seed, step_count, None)
+        Self::generate_with_upgrades(seed, step_count, [usize::MAX; 2])
     }
 
-    /// Like [`Self::generate`], with version 2 of the ledger from the step with `upgrade_index` on.
-    fn generate_with_upgrade(seed: u64, step_count: usize, upgrade_index: Option<usize>) -> Self {
+    /// Like [`Self::generate`], with versions 2 and 3 of the ledger from the steps with `upgrade_indexes` on.
+    fn generate_with_upgrades(seed: u64, step_count: usize, upgrade_indexes: [usize; 2]) -> Self {
         let limits = LedgerLimits::default();
         let mut model = Self {
             replicas: [10_000, 0]
@@ -59,9 +59,8 @@ impl Model {
             seen_codes: Default::default(),
         };
         for index in 0..step_count {
-            if upgrade_index == Some(index) {
-                model.replicas.iter_mut().for_each(|replica| replica.version = 2);
-            }
+            model
+                .select_caller(1 + upgrade_indexes.iter().filter(|&&first| index >= first).count());
             match if index < 3 { 0 } else { model.rng.random_range(0..20) } {
                 0 => model.create_accounts(),
                 1..3 => model.update_accounts(),
@@ -74,6 +73,19 @@ impl Model {
             model.compare_states();
         }
         model
+    }
+
+    /// The role of the caller has no effect before version 3.
+    fn select_caller(&mut self, version: usize) {
+        let is_operator = version == 1 || self.rng.random_ratio(1, 4);
+        for replica in &mut self.replicas {
+            (replica.version, replica.is_operator) = (version as u32, is_operator);
+        }
+        self.reference.set_caller(match version {
+            ..3 => Caller::BeforeThirdVersion,
+            _ if is_operator => Caller::Operator,
+            _ => Caller::Client,
+        });
     }
 
     fn sample_item<T: Copy>(&mut self, items: &[T]) -> T {
@@ -98,7 +110,7 @@ impl Model {
 
     fn create_accounts(&mut self) {
         let sample_account = |_| Account {
-            flags: self.sample_item(&[0, 0, 0, 1, 1, 1, 1, 2, 3, 4, 5, 8]),
+            flags: self.sample_item(&[0, 0, 0, 1, 1, 1, 1, 2, 3, 4, 5, 8, 9, 16]),
             user_data: self.sample_item(&[0, 0, 0, u64::MAX]),
             ledger: self.sample_item(&[1, 1, 1, 1, 1, 1, 1, 2]),
             ..build_account(self.sample_account_id())
@@ -122,7 +134,7 @@ impl Model {
                 id,
                 overdraft_limit: self.sample_item(&[0, 0, 20]),
                 expected_version: version.wrapping_sub(self.sample_item(&[0, 0, 0, 1])),
-                flags: self.sample_item(&[0, 0, 0, 0, 0, 0, 1, 2, 4, 4, 8]),
+                flags: self.sample_item(&[0, 0, 0, 0, 0, 0, 1, 2, 4, 4, 8, 16]),
             };
             let AccountUpdate { overdraft_limit, expected_version: version, flags, .. } = update;
             let controls = records::AccountControls { overdraft_limit, version, flags };
@@ -140,7 +152,10 @@ impl Model {
             (self.sample_item(&[3, 1_000]), self.sample_item(&[5, 1_000]));
         let reference_age_s = self.sample_item(&[2, 10, 100_000]);
         let limits = TableLimits { max_hold_count, max_reference_count, reference_age_s };
-        self.replicas.iter_mut().for_each(|replica| replica.set_table_limits(limits).unwrap());
+        for replica in &mut self.replicas {
+            replica.is_operator = true;
+            replica.set_table_limits(limits).unwrap();
+        }
         self.reference.set_table_limits(records::TableLimits {
             max_hold_count,
             max_reference_count,
@@ -318,6 +333,14 @@ impl Model {
                 };
                 assert_eq!(replica.lookup_hold(id), Some(expected));
             }
+            let account_id = u128::from(replica.op.0) % (ACCOUNT_COUNT + 1);
+            let is_listed = |hold: &&records::Transfer| {
+                [0, hold.debit_account_id, hold.credit_account_id].contains(&account_id)
+            };
+            let mut listed_ids = replica.list_hold_ids(account_id, 2);
+            listed_ids.sort_unstable();
+            let expected = BTreeSet::from_iter(holds.iter().filter(is_listed).map(|hold| hold.id));
+            assert_eq!(listed_ids, Vec::from_iter(expected));
             let reply = replica.read_query(&encode_request(Operation::LookupReferences, &keys));
             let expected =
                 keys.iter().map(|key| references.get(&(1, key.reference)).copied().unwrap_or(0));
@@ -412,8 +435,9 @@ pub(crate) fn list_totals(state: &AccountState) -> [u128; 4] {
 #[test]
 fn results_state_and_history_match_the_reference_ledger() {
     let mut seen_codes = <[BTreeSet<u8>; 2]>::default();
-    for seed in 0..24 {
-        let mut model = Model::generate(seed, 200);
+    for seed in 0..48 {
+        let mut model =
+            Model::generate_with_upgrades(seed, 200, [[usize::MAX; 2], [0; 2]][seed as usize % 2]);
         model.check_history();
         seen_codes.iter_mut().zip(model.seen_codes).for_each(|(all, codes)| all.extend(codes));
     }
@@ -427,13 +451,19 @@ fn results_state_and_history_match_the_reference_ledger() {
     let unseen = transfer_codes.filter_map(TransferResult::from_code);
     assert_eq!(
         Vec::from_iter(unseen),
-        [TransferResult::Overflow, TransferResult::IdHistoryDeleted, TransferResult::IdReserved]
+        [
+            TransferResult::Overflow,
+            TransferResult::IdHistoryDeleted,
+            TransferResult::IdReserved,
+            TransferResult::MemoryLimitReached
+        ]
     );
 }
 
 #[test]
-fn second_version_matches_the_reference_ledger_after_an_upgrade() {
+fn later_versions_match_the_reference_ledger_after_upgrades() {
     for seed in 0..6 {
-        Model::generate_with_upgrade(seed, 200, Some(20 * seed as usize)).check_history();
+        Model::generate_with_upgrades(seed, 200, [20, 35].map(|step| step * seed as usize))
+            .check_history();
     }
 }

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use fernhollow::TransferResult::{
-    DuplicateReference, ExceedsCredits, Exists, ExistsWithDifferentFields, IdReserved, Ok,
-    PendingNotOpen,
+    DuplicateReference, ExceedsCredits, Exists, ExistsWithDifferentFields, IdReserved,
+    MemoryLimitReached, Ok, PendingNotOpen,
 };
 use fernhollow::wire::{
-    Operation, ReplyError, decode_reply, decode_results, encode_guarded_transfers, encode_request,
+    HoldSearch, Operation, ReplyError, decode_hold_page, decode_reply, decode_results,
+    encode_guarded_transfers, encode_request,
 };
 use fernhollow::{
     Account, Hold, MAX_BATCH_SIZE, Refusal, TableLimits, TableUsage, Transfer, TransferGuard,
@@ -30,6 +31,24 @@ impl TestLedger {
     pub(crate) fn lookup_hold(&mut self, id: u128) -> Option<Hold> {
         let reply = self.read_query(&encode_request(Operation::LookupHolds, &[id]));
         Some(decode_reply::<Hold, _>(&reply, 1, Some).unwrap().1[0]).filter(|hold| hold.id == id)
+    }
+
+    /// Reads all pages of at most `max_count` holds.
+    pub(crate) fn list_hold_ids(&mut self, account_id: u128, max_count: u64) -> Vec<u128> {
+        let (mut ids, mut first_bucket) = (Vec::new(), 0);
+        loop {
+            let after_id = ids.last().copied().unwrap_or(0);
+            let search = HoldSearch { account_id, after_id, first_bucket, max_count };
+            let reply = self.read_query(&encode_request(Operation::ListHolds, &[search]));
+            let (holds, next_bucket) = decode_hold_page(&reply).unwrap();
+            assert!(holds.len() as u64 <= max_count);
+            ids.extend(holds.iter().map(|hold| hold.id));
+            first_bucket = match next_bucket {
+                _ if holds.len() as u64 == max_count => 0,
+                0 => return ids,
+                bucket => bucket,
+            };
+        }
     }
 
     fn advance_time(&mut self, duration_ms: u64) {
@@ -258,4 +277,45 @@ fn guarded_batch_executes_only_in_version_2_while_its_guard_holds() {
         assert_eq!(results.map(|(_, results)| results[..1].to_vec()), expected);
     }
     assert_eq!(ledger.lookup_accounts(&[2])[0].credits, 5);
+}
+
+#[test]
+fn each_of_many_holds_is_listed_once() {
+    let mut ledger = TestLedger::new();
+    ledger.create_accounts(&[build_account(3)]);
+    let mut holds = Vec::from_iter((0..40_000).map(|suffix| build_hold(suffix, 0)));
+    holds.iter_mut().step_by(9_000).for_each(|hold| hold.credit_account_id = 3);
+    holds.chunks(MAX_BATCH_SIZE).for_each(|batch| _ = ledger.create_transfers(batch));
+    for (account_id, step, max_count) in [(0, 1, 8_000), (1, 1, 333), (3, 9_000, 8_000)] {
+        let mut ids = ledger.list_hold_ids(account_id, max_count);
+        ids.sort_unstable();
+        assert!(ids.into_iter().eq(holds.iter().step_by(step).map(|hold| hold.id)));
+    }
+}
+
+#[test]
+fn restricted_batch_leaves_undecided_only_the_chains_that_need_memory() {
+    let (mut ledger, old_hold, new_hold) = (TestLedger::new(), build_hold(1, 0), build_hold(2, 0));
+    ledger.create_transfer(old_hold);
+    let build_plain = |suffix, flags| Transfer { flags, ..build_transfer(START_MS, suffix) };
+    let transfers = [
+        build_plain(3, 0),
+        new_hold,
+        new_hold,
+        old_hold,
+        build_plain(4, Transfer::LINKED),
+        Transfer { reference: 7, ..build_plain(5, Transfer::UNIQUE_REFERENCE) },
+        build_post(START_MS, 6, &old_hold, 10),
+    ];
+    ledger.exceeds_memory_limit = true;
+    let refused = MemoryLimitReached;
+    assert_eq!(
+        ledger.create_transfers(&transfers),
+        [Ok, refused, refused, Exists, refused, refused, Ok]
+    );
+    let usage = ledger.get_table_usage();
+    assert_eq!((usage.hold_count, usage.reference_count, ledger.get_totals(2)), (0, 0, (0, 20)));
+    ledger.take_and_restore_checkpoint();
+    ledger.exceeds_memory_limit = false;
+    assert_eq!(ledger.create_transfers(&transfers), [Exists, Ok, Exists, Exists, Ok, Ok, Exists]);
 }

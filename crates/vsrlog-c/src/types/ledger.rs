@@ -50,6 +50,8 @@ impl Account {
     pub const CREDITS_MUST_NOT_EXCEED_DEBITS: u16 = 2;
     /// Links the creation of an account to that of the next one in its batch.
     pub const LINKED: u16 = 4;
+    /// Any client may exceed the account's limit with the flag `allow_overdraft`, or raise its overdraft limit.
+    pub const ACCEPTS_OVERDRAFT: u16 = 8;
 }
 
 /// The mutable settings of an account. All are zero at its creation.
@@ -71,6 +73,8 @@ impl AccountControls {
     pub const CREDITS_FROZEN: u32 = 2;
     /// The account has a balance of zero and no open hold, and can neither pay nor receive.
     pub const CLOSED: u32 = 4;
+    /// Has the effect of the account's flag `accepts_overdraft`. Only an operator can set it.
+    pub const OVERDRAFT_GRANTED: u32 = 8;
 }
 
 /// The new controls of an account.
@@ -166,7 +170,7 @@ impl Transfer {
     pub const BALANCING_CREDIT: u16 = 64;
     /// The transfer fails if another with this flag, its ledger and its reference has recently succeeded.
     pub const UNIQUE_REFERENCE: u16 = 128;
-    /// Skips the limits of both accounts, but not their freezes.
+    /// Skips the limit of each account that accepts overdrafts, and for an operator of both. It skips no freeze.
     pub const ALLOW_OVERDRAFT: u16 = 256;
     /// Marks the void by which the ledger has released an expired hold. A request must not set it.
     pub const EXPIRED: u16 = 512;
@@ -296,8 +300,8 @@ macro_rules! assert_equal_layouts {
 
 assert_equal_layouts! {
     Account { id ledger code flags user_data }
-        [DEBITS_MUST_NOT_EXCEED_CREDITS CREDITS_MUST_NOT_EXCEED_DEBITS LINKED]
-    AccountControls { overdraft_limit version flags } [DEBITS_FROZEN CREDITS_FROZEN CLOSED]
+        [DEBITS_MUST_NOT_EXCEED_CREDITS CREDITS_MUST_NOT_EXCEED_DEBITS LINKED ACCEPTS_OVERDRAFT]
+    AccountControls { overdraft_limit version flags } [DEBITS_FROZEN CREDITS_FROZEN CLOSED OVERDRAFT_GRANTED]
     AccountUpdate { id overdraft_limit expected_version flags } []
     AccountState { account debits credits debits_pending credits_pending controls } []
     AccountTotals { debits credits debits_pending credits_pending } []

@@ -4,6 +4,7 @@ mod disk;
 mod formation;
 mod history;
 mod log_time;
+mod memory;
 mod queries;
 mod redundancy;
 mod report;

@@ -11,7 +11,7 @@ use vsrlog::{Client, ClientError, Config, OpNumber, ReplicaId, ReplicaStatus, Ro
 use super::log_time::find_log_time_error;
 use super::queries::query_members;
 use super::redundancy::count_stoppable_voters;
-use super::{disk, history};
+use super::{disk, history, memory};
 use crate::output::{create_header, format_list, format_mib, format_table, format_time};
 
 const NO_RESPONSE: &str = "no answer";
@@ -23,6 +23,8 @@ pub(crate) struct ClusterStatus {
     pub(crate) explanation: String,
     /// Why the timestamps of the primary are wrong. A serving cluster is then not healthy.
     pub(crate) log_time_error: Option<String>,
+    /// Why requests that enlarge the state are refused. A serving cluster is then not healthy either.
+    memory_error: Option<String>,
     /// How many more voters can be stopped, whichever they are, without stopping the cluster.
     stoppable_voter_count: usize,
     /// The highest op that any replica knows to be committed.
@@ -64,6 +66,7 @@ impl ClusterStatus {
         };
         let log_time_error = find_primary(&statuses)
             .and_then(|status| find_log_time_error(&status.clock, SystemTime::now()));
+        let memory_error = memory::find_error(&statuses);
         let ready = statuses.iter().filter(|status| is_serving && status.is_ready());
         let ready: Vec<_> = ready.map(|status| (status.id, &status.linked_replicas[..])).collect();
         let stoppable_voter_count =
@@ -95,6 +98,7 @@ impl ClusterStatus {
             is_serving,
             explanation,
             log_time_error,
+            memory_error,
             stoppable_voter_count,
             commit,
             replicas: replicas.collect(),
@@ -103,7 +107,8 @@ impl ClusterStatus {
 
     /// Returns why the cluster is not healthy.
     pub(crate) fn find_error(&self) -> Option<&String> {
-        if self.is_serving { self.log_time_error.as_ref() } else { Some(&self.explanation) }
+        let error = self.log_time_error.as_ref().or(self.memory_error.as_ref());
+        if self.is_serving { error } else { Some(&self.explanation) }
     }
 
     pub(crate) fn iter_statuses(&self) -> impl Iterator<Item = &ReplicaStatus> {
@@ -142,6 +147,7 @@ impl ClusterStatus {
             &history::format_summary(&Vec::from_iter(self.iter_statuses()), self.replicas.len());
         notes += &self.format_libraries();
         notes += &disk::format_summary(self.iter_statuses());
+        notes += &memory::format_summary(self.iter_statuses());
         if self.is_serving {
             notes += &match self.stoppable_voter_count {
                 0 => "no further voter can be stopped safely\n".to_owned(),
@@ -188,6 +194,7 @@ impl ClusterStatus {
             notes.extend(list_storage_notes(status));
             notes.extend(status.history.iter().flat_map(history::list_notes));
             notes.extend(status.disk.and_then(disk::find_warning));
+            notes.extend(status.memory.and_then(memory::find_warning));
             notes.extend(status.clock.find_warning().map(|warning| format!("warning: {warning}")));
             if let Some(expiry) = status.certificate
                 && SystemTime::now() >= expiry.warning_time

@@ -198,7 +198,9 @@ impl TestCluster {
     pub(crate) fn get_status(&self) -> Value {
         let output = self.build_command("status --json --timeout-ms 1000").output().unwrap();
         let status: Value = serde_json::from_slice(&output.stdout).unwrap();
-        let is_healthy = status["is_serving"] == true && status["log_time_error"].is_null();
+        let is_healthy = status["is_serving"] == true
+            && status["log_time_error"].is_null()
+            && status["memory_error"].is_null();
         assert_eq!(is_healthy, output.status.success());
         status
     }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use vsrlog_checkpoint::checkpoint::CheckpointDescriptor;
 use vsrlog_checkpoint::history_store::HistoryStatus;
 use vsrlog_format::entry::LogHead;
+use vsrlog_format::memory::MemoryStatus;
 use vsrlog_format::message::{RecoveryState, Role, ViewChangeReason};
 use vsrlog_format::quorum::Membership;
 use vsrlog_format::types::{BootId, OpNumber, ReplicaId, View};
@@ -92,6 +93,8 @@ pub struct ReplicaStatus {
     pub certificate: Option<CertificateExpiry>,
     /// The use of its disk. The server sets it.
     pub disk: Option<DiskStatus>,
+    /// The memory of its state, if the state machine limits that.
+    pub memory: Option<MemoryStatus>,
     /// The processor time that its process has used. The server sets it in its answer to a client.
     pub processor_time: Option<std::time::Duration>,
     /// The versions of its library. The server sets them in its answer to a client.
@@ -296,6 +299,8 @@ impl Replica {
 
     /// Returns a snapshot of the replica's state.
     pub fn get_status(&self) -> ReplicaStatus {
+        let refusals =
+            self.consensus.find_primary().map(|primary| primary.admission.memory_refusals);
         ReplicaStatus {
             id: self.id,
             zone: self.consensus.get_membership().find_zone(self.id).unwrap_or_default(),
@@ -333,6 +338,7 @@ impl Replica {
             clock: self.log_time.get_clock_status(&create_context!(self)),
             certificate: None,
             disk: None,
+            memory: self.state.get_memory_limits().get_status(refusals.unwrap_or_default()),
             processor_time: None,
             library: None,
         }

@@ -384,10 +384,10 @@ impl<S: StateMachine> Executor<S> {
                 let context = self.create_context(header, original_op, time_steps)?;
                 self.apply_request(header, &context, request, header.body_checksum, emit)?
             }
-            EntryBody::RefusedRequest { checksum, exceeds_memory_limit } => {
+            EntryBody::RefusedRequest { checksum, exceeds_memory_limit, request } => {
                 let context = self.create_context(header, original_op, time_steps)?;
                 let context = ApplyContext { exceeds_memory_limit, ..context };
-                self.apply_request(header, &context, &[], checksum, emit)?
+                self.apply_request(header, &context, request, checksum, emit)?
             }
             EntryBody::Expire => self
                 .state

@@ -49,10 +49,6 @@ pub(super) struct MemoryPlan {
     budget: MemoryBudget,
 }
 
-fn is_almost_full(budget: &MemoryBudget) -> bool {
-    budget.state_bytes > budget.max_state_bytes / 10 * 9
-}
-
 impl MemoryPlan {
     /// Lowers the buffers of `protocol` to their shares of `limit_bytes`. The defaults fit from 5 GiB on.
     ///
@@ -84,7 +80,7 @@ impl MemoryPlan {
         let mut budget = state_machine.fit_memory(self.state_machine_bytes);
         budget.max_unsaved_bytes = budget.max_unsaved_bytes.max(MIN_UNSAVED_BYTES);
         let previous = std::mem::replace(&mut self.budget, budget);
-        if is_almost_full(&budget) && !is_almost_full(&previous) {
+        if budget.is_almost_full() && !previous.is_almost_full() {
             let (state_mib, max_state_mib) =
                 (budget.state_bytes >> 20, budget.max_state_bytes >> 20);
             let message =

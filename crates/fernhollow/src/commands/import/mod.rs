@@ -132,6 +132,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
     let TransferArguments { file: FileArguments { client, format, .. }, name, .. } = &arguments;
     // This precedes the read of the file, so an attempt that it does not count may have a newer version of that file.
     let count_result = client.load_config().and_then(|config| {
+        let config = if against_id.is_some() { config.to_operator_config() } else { config };
         let attempt_count = client.run_with_config(&config, async |client| {
             Markers { client: &LedgerClient::new(client.clone()), name }.count_attempts().await
         })?;

@@ -10,17 +10,18 @@ use vsrlog::Deadline;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::change_log::{ChangeLog, ChangeNumber, StoredRow};
-use crate::ledger::account_fields::FieldTable;
 use crate::ledger::accounts::AccountRow;
 use crate::ledger::checkpoint::{Group, TableGroup};
 use crate::ledger::digest::mix_bits;
-use crate::records::Transfer;
 use crate::table::{prefetch, prefetch_buckets};
+use crate::wire::{HoldSearch, MAX_BATCH_SIZE};
 
 /// Bounds the memory of a merge.
 pub(super) const GROUP_COUNT: usize = 16;
 /// Growing one hash table of all holds would pause `apply`.
 const SHARD_COUNT: usize = 1 << 10;
+/// A listing runs on the apply thread, so it ends with the shard in which it has read this many holds.
+const MAX_SCANNED_COUNT: usize = 16_384;
 /// A shard of up to this capacity keeps its memory, so that batches of short holds do not resize it.
 const MIN_SHRUNK_CAPACITY: usize = 128;
 
@@ -38,24 +39,15 @@ pub(in crate::ledger) struct OpenHold {
     pub(in crate::ledger) reserved: u16,
 }
 
+/// It is the same on all replicas, so that any of them can continue a listing.
+#[inline(always)]
+fn get_shard_index(id: u128) -> usize {
+    mix_bits(id as u64 ^ (id >> 64) as u64) as usize % SHARD_COUNT
+}
+
 impl OpenHold {
     pub(in crate::ledger) fn create_tombstone(id: u128) -> Self {
         Self { id, ..Self::default() }
-    }
-
-    /// Returns a plain transfer of its remaining amount.
-    pub(in crate::ledger) fn to_transfer(self, fields: &FieldTable) -> Transfer {
-        let Self { id, remaining_amount: amount, ledger, code, .. } = self;
-        let [debit_account_id, credit_account_id] = self.rows.map(|row| fields.get_fields(row).id);
-        Transfer {
-            id,
-            debit_account_id,
-            credit_account_id,
-            amount,
-            ledger,
-            code,
-            ..Transfer::default()
-        }
     }
 }
 
@@ -65,7 +57,7 @@ impl StoredRow for OpenHold {
     }
 
     fn get_group_index(&self) -> usize {
-        mix_bits(self.id as u64 ^ (self.id >> 64) as u64) as usize % GROUP_COUNT
+        get_shard_index(self.id) % GROUP_COUNT
     }
 
     fn get_group(index: usize) -> Group {
@@ -102,8 +94,36 @@ impl HoldTable {
     /// Returns the index of the shard, and the hash.
     #[inline(always)]
     fn hash_id(&self, id: u128) -> (usize, u64) {
-        let hash = self.hasher.hash_one(id);
-        ((hash >> 32) as usize % SHARD_COUNT, hash)
+        (get_shard_index(id), self.hasher.hash_one(id))
+    }
+
+    /// Returns the next holds of `search` that satisfy `is_selected`, and the shard with which to continue, or 0.
+    pub(in crate::ledger) fn list_holds(
+        &self,
+        search: HoldSearch,
+        is_selected: impl Fn(&OpenHold) -> bool,
+    ) -> (Vec<OpenHold>, usize) {
+        let max_count = search.max_count.min(MAX_BATCH_SIZE as u64) as usize;
+        let after =
+            (search.after_id != 0).then(|| (get_shard_index(search.after_id), search.after_id));
+        let first_index = (search.first_bucket as usize).max(after.map_or(0, |(index, _)| index));
+        let (mut holds, mut scanned_count) = (Vec::new(), 0);
+        for (index, shard) in self.shards.iter().enumerate().skip(first_index) {
+            if holds.len() == max_count || scanned_count >= MAX_SCANNED_COUNT {
+                return (holds, index);
+            }
+            let is_listed = |hold: &OpenHold| is_selected(hold) && after < Some((index, hold.id));
+            let mut found = Vec::from_iter(shard.iter().map(|entry| entry.0).filter(is_listed));
+            let free_count = max_count - holds.len();
+            if found.len() > free_count {
+                found.select_nth_unstable_by_key(free_count, |hold| hold.id);
+                found.truncate(free_count);
+            }
+            found.sort_unstable_by_key(|hold| hold.id);
+            holds.append(&mut found);
+            scanned_count += shard.len();
+        }
+        (holds, 0)
     }
 
     /// Starts loading the holds with `ids`, or the buckets that they would get.

@@ -19,7 +19,10 @@ use std::time::Duration;
 use vsrlog_checkpoint::checkpoint::ChunkId;
 use vsrlog_executor::executor::{ExecutorCommand, FailedRead};
 use vsrlog_executor::state_machine::{RequestValidator, is_deletion};
-use vsrlog_format::entry::{Body, EntryContent, EntryKind, MEMORY_REFUSAL_CODE};
+use vsrlog_format::entry::{
+    Body, EntryContent, EntryKind, MAX_PAYLOAD_SIZE, MEMORY_REFUSAL_CODE, RESTRICTED_REQUEST_OFFSET,
+};
+use vsrlog_format::memory::LimitPolicy;
 use vsrlog_format::message::{
     BundleReader, Forwarded, ForwardedRegistration, ForwardedRejection, ForwardedRequest,
     ForwardingFence, Payload, Submission, ValidationQuery, ValidationResult,
@@ -42,6 +45,7 @@ use crate::replica::ingress::validation_service::ValidationService;
 use crate::replica::replication::batch_timer::BatchTimer;
 use crate::replica::state::StateManager;
 use crate::replica::state::checkpoint_schedule::CheckpointSchedule;
+use crate::replica::state::memory_limits::MemoryRefusals;
 use crate::replica::time::log_time::LogTime;
 use crate::replica::time::timers::{TimerEntry, TimerSchedule};
 use crate::replica::window::ByteWindow;
@@ -129,6 +133,7 @@ pub(in crate::replica) struct Admission {
     pipeline: ByteWindow,
     /// The memory that the unapplied entries will add to the state.
     unapplied_state: ByteWindow,
+    pub(in crate::replica) memory_refusals: MemoryRefusals,
     pub(in crate::replica) checkpoint_schedule: CheckpointSchedule,
     validation: Validation,
     /// When the pending `Validate` command was issued, and the last op that the executor applies before it.
@@ -338,11 +343,15 @@ fn refuse_request(request: EntryContent) -> EntryContent {
     EntryContent { kind: EntryKind::RefusedRequest, body, ..request }
 }
 
-/// The same for a `request` by which the state would exceed a replica's memory.
-fn refuse_for_memory(request: EntryContent) -> EntryContent {
-    let refusal = refuse_request(request);
-    let body = Body::new([&refusal.body.get_bytes()[..], &[MEMORY_REFUSAL_CODE]].concat());
-    EntryContent { body, ..refusal }
+/// The same for a `request` by which the state would exceed a replica's memory. It stays in the entry if `policy` says so.
+fn refuse_for_memory(request: EntryContent, policy: LimitPolicy) -> EntryContent {
+    let bytes = request.body.get_bytes();
+    let is_kept = policy == LimitPolicy::Restrict
+        && RESTRICTED_REQUEST_OFFSET + bytes.len() <= MAX_PAYLOAD_SIZE;
+    let kept_bytes = if is_kept { &bytes[..] } else { &[] };
+    let checksum = request.body.get_checksum();
+    let body = Body::new([&checksum.0[..], &[MEMORY_REFUSAL_CODE], kept_bytes].concat());
+    EntryContent { kind: EntryKind::RefusedRequest, body, ..request }
 }
 
 impl Admission {
@@ -630,8 +639,14 @@ impl Admission {
         {
             content = refuse_request(content);
         }
-        if !state.get_memory_limits().reserve_state_bytes(&content, op, &mut self.unapplied_state) {
-            content = refuse_for_memory(content);
+        let limits = state.get_memory_limits();
+        if let Err(policy) = limits.reserve_state_bytes(
+            &content,
+            op,
+            &mut self.unapplied_state,
+            &mut self.memory_refusals,
+        ) {
+            content = refuse_for_memory(content, policy);
         }
         let (estimator, body) = (state.get_memory_limits().estimator, content.body.get_bytes());
         self.checkpoint_schedule.record_entry(estimator.count_interval_bytes(content.kind, body));

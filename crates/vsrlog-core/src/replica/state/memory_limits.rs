@@ -7,7 +7,10 @@
 use std::num::NonZeroU64;
 
 use vsrlog_format::entry::EntryContent;
-use vsrlog_format::memory::{MemoryBudget, MemoryEstimator, UNSAVED_BYTES_PER_ENTRY_BYTE};
+use vsrlog_format::memory::{
+    LimitPolicy, MemoryBudget, MemoryEstimator, MemoryStatus, RequestMemory,
+    UNSAVED_BYTES_PER_ENTRY_BYTE,
+};
 use vsrlog_format::quorum::Membership;
 use vsrlog_format::types::OpNumber;
 
@@ -23,6 +26,13 @@ pub(in crate::replica) struct MemoryLimits {
     max_peer_state_bytes: u64,
 }
 
+/// The requests that a primary has refused for lack of memory in its view.
+#[derive(Clone, Copy, Debug, Default)]
+pub(in crate::replica) struct MemoryRefusals {
+    count: u64,
+    last_state_bytes: u64,
+}
+
 /// A heartbeat omits zero words, so zero stands for no limit.
 fn encode_limit(bytes: u64) -> u64 {
     bytes.wrapping_add(1)
@@ -36,6 +46,22 @@ impl MemoryLimits {
     pub(in crate::replica) fn new(estimator: MemoryEstimator) -> Self {
         let own = MemoryBudget::UNLIMITED;
         Self { estimator, own, max_peer_unsaved_bytes: u64::MAX, max_peer_state_bytes: u64::MAX }
+    }
+
+    /// Returns `None` unless the state machine limits its state.
+    pub(in crate::replica) fn get_status(&self, refusals: MemoryRefusals) -> Option<MemoryStatus> {
+        (self.own.max_state_bytes < u64::MAX).then(|| MemoryStatus {
+            state_bytes: self.own.state_bytes,
+            max_state_bytes: self.own.max_state_bytes,
+            is_refusing: refusals.last_state_bytes > self.compute_free_bytes(0),
+            refusal_count: refusals.count,
+        })
+    }
+
+    fn compute_free_bytes(&self, reserve_bytes: u64) -> u64 {
+        (self.own.max_state_bytes.min(self.max_peer_state_bytes))
+            .saturating_add(reserve_bytes)
+            .saturating_sub(self.own.state_bytes)
     }
 
     pub(super) fn get_reported_unsaved_limit(&self) -> u64 {
@@ -72,25 +98,28 @@ impl MemoryLimits {
         interval_bytes as u64 > self.own.max_unsaved_bytes / UNSAVED_BYTES_PER_ENTRY_BYTE
     }
 
-    /// Adds the state of `content` at `op` to that of the `unapplied` entries. Returns false if it does not fit.
+    /// Adds the state of `content` at `op` to that of the `unapplied` entries. Fails with its policy if it does not fit.
     pub(in crate::replica) fn reserve_state_bytes(
         &self,
         content: &EntryContent,
         op: OpNumber,
         unapplied: &mut ByteWindow,
-    ) -> bool {
-        let bytes =
-            self.estimator.estimate_entry(content.kind, content.body.get_bytes()).state_bytes;
-        if bytes == 0 {
-            return true;
+        refusals: &mut MemoryRefusals,
+    ) -> Result<(), LimitPolicy> {
+        let RequestMemory { state_bytes, limit_policy, .. } =
+            self.estimator.estimate_entry(content.kind, content.body.get_bytes());
+        if state_bytes == 0 {
+            return Ok(());
         }
-        let free_bytes = (self.own.max_state_bytes.min(self.max_peer_state_bytes))
-            .saturating_sub(self.own.state_bytes)
-            .saturating_sub(unapplied.get_bytes() as u64);
-        if bytes <= free_bytes {
-            unapplied.push_range(op, bytes as usize);
+        let uses_reserve = limit_policy == LimitPolicy::UseReserve;
+        let free_bytes =
+            self.compute_free_bytes(if uses_reserve { self.own.reserve_bytes } else { 0 });
+        if state_bytes > free_bytes.saturating_sub(unapplied.get_bytes() as u64) {
+            *refusals = MemoryRefusals { count: refusals.count + 1, last_state_bytes: state_bytes };
+            return Err(limit_policy);
         }
-        bytes <= free_bytes
+        unapplied.push_range(op, state_bytes as usize);
+        Ok(())
     }
 }
 

@@ -1,7 +1,7 @@
 //! The rules of `create_accounts` and `update_accounts`.
 
 use super::Balances;
-use crate::records::{Account, AccountControls, AccountResult, AccountState};
+use crate::records::{Account, AccountControls, AccountResult, AccountState, Caller};
 use crate::verifier::table::Row;
 
 pub(super) const MAX_ACCOUNT_COUNT: usize = 500_000_000;
@@ -22,6 +22,13 @@ impl Row for AccountRow {
 }
 
 impl Balances {
+    /// Returns whether the caller may exceed or raise the limit of the account with `state`.
+    pub(super) fn may_overdraw(&self, state: &AccountState) -> bool {
+        self.caller != Caller::Client
+            || state.account.flags & Account::ACCEPTS_OVERDRAFT != 0
+            || state.controls.flags & AccountControls::OVERDRAFT_GRANTED != 0
+    }
+
     pub(super) fn get_state(&self, row: &AccountRow) -> AccountState {
         let &AccountRow { account, debits, credits } = row;
         let ([debits_pending, credits_pending], controls) =
@@ -60,7 +67,7 @@ impl Balances {
     pub(super) fn create_account(&mut self, account: &Account) -> AccountResult {
         let result = self.check_account(account, 0);
         if result == AccountResult::Ok {
-            let account = Account { flags: account.flags & LIMIT_FLAGS, ..*account };
+            let account = Account { flags: account.flags & !Account::LINKED, ..*account };
             self.accounts.insert_row(AccountRow { account, debits: 0, credits: 0 });
         }
         result
@@ -68,10 +75,16 @@ impl Balances {
 
     fn check_account(&self, account: &Account, earlier_new_count: usize) -> AccountResult {
         let account = Account { flags: account.flags & !Account::LINKED, ..*account };
+        let valid_flags = match self.caller {
+            Caller::BeforeThirdVersion => LIMIT_FLAGS,
+            _ => LIMIT_FLAGS | Account::ACCEPTS_OVERDRAFT,
+        };
         match self.accounts.find_row(account.id) {
             _ if account.id == 0 => AccountResult::IdMustNotBeZero,
-            _ if account.flags & !LIMIT_FLAGS != 0 => AccountResult::ReservedField,
-            _ if account.flags == LIMIT_FLAGS => AccountResult::FlagsAreMutuallyExclusive,
+            _ if account.flags & !valid_flags != 0 => AccountResult::ReservedField,
+            _ if account.flags & LIMIT_FLAGS == LIMIT_FLAGS => {
+                AccountResult::FlagsAreMutuallyExclusive
+            }
             Some(existing) if existing.account == account => AccountResult::Exists,
             Some(_) => AccountResult::ExistsWithDifferentFields,
             None if self.accounts.get_rows().len() + earlier_new_count >= MAX_ACCOUNT_COUNT => {
@@ -88,15 +101,34 @@ impl Balances {
             let mut holds = self.tables.holds.values().map(|hold| hold.transfer);
             holds.any(|hold| hold.debit_account_id == id || hold.credit_account_id == id)
         };
+        let last_flag = match self.caller {
+            Caller::BeforeThirdVersion => AccountControls::CLOSED,
+            _ => AccountControls::OVERDRAFT_GRANTED,
+        };
+        let has_grant =
+            |controls: AccountControls| controls.flags & AccountControls::OVERDRAFT_GRANTED != 0;
         match self.lookup_account(id) {
-            _ if update.flags >= 2 * AccountControls::CLOSED => AccountResult::ReservedField,
+            _ if update.flags >= 2 * last_flag => AccountResult::ReservedField,
             None => AccountResult::AccountNotFound,
             Some(state) if state.controls == updated => AccountResult::Exists,
             Some(state) if state.controls.version != update.version => {
                 AccountResult::VersionMismatch
             }
-            Some(state) if update.overdraft_limit > 0 && state.account.flags == 0 => {
+            Some(state) if update.overdraft_limit > 0 && state.account.flags & LIMIT_FLAGS == 0 => {
                 AccountResult::AccountHasNoLimit
+            }
+            Some(state)
+                if has_grant(update)
+                    && !has_grant(state.controls)
+                    && self.caller == Caller::Client =>
+            {
+                AccountResult::OverdraftNotPermitted
+            }
+            Some(state)
+                if update.overdraft_limit > state.controls.overdraft_limit
+                    && !self.may_overdraw(&state) =>
+            {
+                AccountResult::OverdraftNotPermitted
             }
             Some(state) if is_closing && state.debits != state.credits => {
                 AccountResult::BalanceMustBeZero

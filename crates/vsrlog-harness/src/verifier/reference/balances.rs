@@ -25,6 +25,7 @@ fn is_linked(transfer: &Transfer) -> bool {
 pub(in crate::verifier) struct Balances {
     pub(super) accounts: IdTable<AccountRow>,
     pub(super) tables: Tables,
+    pub(super) caller: crate::records::Caller,
     /// Those of the current chain.
     changes: Vec<Change>,
     /// Whether the first result of an id was `ok`, by period number and id number.

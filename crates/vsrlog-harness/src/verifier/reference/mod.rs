@@ -13,7 +13,7 @@ pub(super) use self::balances::Balances;
 pub use self::balances::compute_balance_digest;
 pub(super) use self::ids::{IdClass, IdWindow};
 use crate::records::{
-    AccountControls, AccountResult, AccountState, Batch, Summary, TableLimits, Transfer,
+    AccountControls, AccountResult, AccountState, Batch, Caller, Summary, TableLimits, Transfer,
 };
 
 const ID_BUDGET: usize = 13_000_000_000;
@@ -50,6 +50,11 @@ impl ReferenceLedger {
     /// Sets the cluster's running time for the following calls.
     pub fn set_running_time(&mut self, running_time_ns: u64) {
         self.balances.set_running_time(running_time_ns);
+    }
+
+    /// Sets the sender of the following requests.
+    pub fn set_caller(&mut self, caller: Caller) {
+        self.balances.caller = caller;
     }
 
     /// Applies an op of the timer, and returns each hold that it releases, with its remaining amount.

@@ -121,15 +121,18 @@ fn check_limits(
     payer: &AccountState,
     payee: &AccountState,
     amount: u128,
+    [is_payer_exempt, is_payee_exempt]: [bool; 2],
 ) -> Result<(), TransferResult> {
     fail_if(
-        payer.account.flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0
+        !is_payer_exempt
+            && payer.account.flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0
             && payer.debits + payer.debits_pending + amount
                 > payer.credits + u128::from(payer.controls.overdraft_limit),
         TransferResult::ExceedsCredits,
     )?;
     fail_if(
-        payee.account.flags & Account::CREDITS_MUST_NOT_EXCEED_DEBITS != 0
+        !is_payee_exempt
+            && payee.account.flags & Account::CREDITS_MUST_NOT_EXCEED_DEBITS != 0
             && payee.credits + payee.credits_pending + amount
                 > payee.debits + u128::from(payee.controls.overdraft_limit),
         TransferResult::ExceedsDebits,
@@ -235,6 +238,8 @@ impl Balances {
         let account_indexes = self.find_accounts(source)?;
         let [payer, payee] =
             account_indexes.map(|index| self.get_state(&self.accounts.get_rows()[index]));
+        let are_exempt = [&payer, &payee]
+            .map(|state| has_flag(transfer, Transfer::ALLOW_OVERDRAFT) && self.may_overdraw(state));
         let (tables, key) = (&mut self.tables, (source.ledger, transfer.reference));
         let has_reference = has_flag(transfer, Transfer::UNIQUE_REFERENCE);
         fail_if(
@@ -255,8 +260,8 @@ impl Balances {
         }
         let posted_amount = if is_pending || is_void { 0 } else { amount };
         fail_if(self.total_debits.checked_add(posted_amount).is_none(), TransferResult::Overflow)?;
-        if hold.is_none() && !has_flag(transfer, Transfer::ALLOW_OVERDRAFT) {
-            check_limits(&payer, &payee, amount)?;
+        if hold.is_none() {
+            check_limits(&payer, &payee, amount, are_exempt)?;
         }
         fail_if(
             is_pending && tables.holds.len() as u64 >= tables.limits.max_hold_count,

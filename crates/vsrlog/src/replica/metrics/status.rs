@@ -39,6 +39,7 @@ pub(super) fn encode_status(
     let transfer_bytes = status.transfer.map_or(0, |transfer| transfer.remaining_bytes);
     let history = status.history.clone().unwrap_or_default();
     let disk = status.disk.unwrap_or_default();
+    let memory = status.memory.unwrap_or_default();
     #[rustfmt::skip]
     let gauges: [(_, _, u64); _] = [
         ("ready", "Whether it is ready", status.is_ready().into()),
@@ -66,6 +67,8 @@ pub(super) fn encode_status(
         ("disk_log_bytes", "The size of the files of its write-ahead log", disk.log_bytes),
         ("disk_reserve_bytes", "The space that it has allocated for a way out of a full disk", disk.reserve_bytes),
         ("disk_remaining_bytes", "What can be added to the disk before it refuses requests", disk.remaining_bytes),
+        ("state_memory_bytes", "The memory of its state machine's state", memory.state_bytes),
+        ("state_memory_limit_bytes", "The size at which that state stops growing, or 0", memory.max_state_bytes),
         ("history_bytes", "The size of the history", history.total_bytes),
         ("history_local_bytes", "The part of the history that is on its disk", history.local_bytes),
         ("history_missing_bytes", "The part of the history that it has yet to copy", history.missing_bytes),
@@ -102,6 +105,11 @@ pub(super) fn encode_status(
     for (name, help, value) in [
         ("checkpoints", "The checkpoints that it has taken", status.checkpoint_count),
         ("state_transfers", "The checkpoints that it has begun to fetch", status.transfer_count),
+        (
+            "memory_refusals",
+            "The requests that exceeded a memory limit since it became the primary",
+            memory.refusal_count,
+        ),
         ("repair_requests", "Its requests for ranges of the log", status.repair_request_count),
     ] {
         encode_metric(encoder, name, help, ConstCounter::new(value))?;
