@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use libmimalloc_sys::{mi_free, mi_malloc};
 use rustix::mm::{Advice, madvise};
-use vsrlog::resources::ThreadClass;
+use vsrlog::resources::{CoreRole, ThreadClass};
 
 use crate::allocator::IS_MEMORY_SCARCE;
 
@@ -26,6 +26,7 @@ const PREFAULT_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) fn start_heap_prefaulting() {
     let run_thread = || {
         ThreadClass::Compute.assign_current_thread();
+        CoreRole::Background.assign_current_thread();
         let (mut previous_bytes, mut committed_end) = (0, 0);
         while !IS_MEMORY_SCARCE.load(Ordering::Relaxed)
             && let Some(bytes) = read_resident_bytes()

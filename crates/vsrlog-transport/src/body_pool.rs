@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{hint, mem};
 
 use crate::error::TransportError;
-use crate::{PoolOptions, ThreadClass, ThreadPool};
+use crate::{CoreRole, PoolOptions, ThreadClass, ThreadPool};
 
 const POOLED_SIZES: RangeInclusive<usize> = 2 << 10..=2 << 20;
 const PAGE_SIZE: usize = 4096;
@@ -33,7 +33,9 @@ pub(crate) struct BodyPool {
 
 impl BodyPool {
     pub(crate) fn start() -> Result<Self, TransportError> {
-        let options = PoolOptions::new("net-prefault", ThreadClass::Compute, 1).mark_optional();
+        let options = PoolOptions::new("net-prefault", ThreadClass::Compute, 1)
+            .mark_optional()
+            .with_core_roles(|_| CoreRole::Background);
         let refills = Arc::new(ThreadPool::new(options).map_err(TransportError::Thread)?);
         Ok(Self { classes: Arc::default(), refills })
     }

@@ -254,7 +254,7 @@ impl ReplicaTransport {
         };
         let driver =
             dial_settings.create_driver(bulk_mailbox.clone(), Profile::Bulk, BULK_ROUTE)?;
-        bulk_dialer.spawn_thread("net-bulk-out".into(), driver, &sink)?;
+        bulk_dialer.spawn_thread("net-bulk-out".into(), None, driver, &sink)?;
         let mut transport = Self {
             routing_table,
             acceptors,
@@ -579,7 +579,8 @@ impl ReplicaTransport {
             match index.checked_sub(own_index) {
                 None => self.peer_inbox.add_driver(driver),
                 Some(number) => {
-                    self.workers[number].spawn_thread(format!("net-{name}"), driver, sink)?
+                    let role = number.checked_sub(1).map(crate::CoreRole::ClientNetwork);
+                    self.workers[number].spawn_thread(format!("net-{name}"), role, driver, sink)?
                 }
             }
         }

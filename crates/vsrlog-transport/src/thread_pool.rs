@@ -4,7 +4,7 @@
 //! a caller's priority or pinned processor. That thread also observes the limit on threads, and repeats a start
 //! that was refused. `journal/threads-on-demand.md` has the alternatives.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak};
 use std::thread::{self, Thread};
@@ -14,8 +14,8 @@ use std::{io, mem};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, unbounded};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::ThreadClass;
 use crate::process_limits::Controller;
+use crate::{CoreRole, ThreadClass};
 
 /// So many threads below the limit are left to pools whose tasks wait for one, and to the rest of the process.
 const RESERVED_THREAD_COUNT: u64 = 8;
@@ -41,6 +41,9 @@ pub struct PoolOptions {
     /// Whether one task may wait indefinitely while the others must still run. The second thread of such a pool may
     /// use half of the threads that are reserved near the limit. The default is false.
     pub needs_second_thread: bool,
+    /// Returns the [role](CoreRole::assign_current_thread) of the thread with a number. A new thread gets the lowest
+    /// number that no other has. By default, the threads have no role.
+    pub select_core_role: Option<fn(usize) -> CoreRole>,
 }
 
 impl PoolOptions {
@@ -55,6 +58,7 @@ impl PoolOptions {
             idle_timeout,
             is_optional,
             needs_second_thread,
+            select_core_role: None,
         }
     }
 
@@ -66,6 +70,11 @@ impl PoolOptions {
     /// Sets `is_optional`.
     pub fn mark_optional(self) -> Self {
         Self { is_optional: true, ..self }
+    }
+
+    /// Sets `select_core_role`.
+    pub fn with_core_roles(self, select_core_role: fn(usize) -> CoreRole) -> Self {
+        Self { select_core_role: Some(select_core_role), ..self }
     }
 
     /// Sets `idle_timeout`.
@@ -93,6 +102,8 @@ struct PoolState {
     /// The last one ran most recently, so its stack and heap are mapped and cached.
     idle_threads: Vec<Thread>,
     running_count: usize,
+    /// The numbers of the threads that have ended. All other numbers below `running_count` plus their count are in use.
+    free_numbers: BTreeSet<usize>,
     /// The threads that were requested, and do not run yet.
     starting_count: usize,
     last_use_time: Instant,
@@ -109,6 +120,7 @@ impl ThreadPool {
             tasks: VecDeque::new(),
             idle_threads: Vec::new(),
             running_count: 0,
+            free_numbers: BTreeSet::new(),
             starting_count: 0,
             last_use_time: Instant::now(),
             is_stopped: false,
@@ -235,8 +247,15 @@ impl SharedPool {
         self.options.class.assign_current_thread();
         let (thread, mut state) = (thread::current(), self.lock_state());
         state.starting_count -= 1;
+        let number = state.free_numbers.pop_first().unwrap_or(state.running_count);
         state.running_count += 1;
         drop(started_sender);
+        if let Some(select_core_role) = self.options.select_core_role {
+            // The move to another core can take a time slice.
+            drop(state);
+            select_core_role(number).assign_current_thread();
+            state = self.lock_state();
+        }
         loop {
             if let Some(task) = state.tasks.pop_front() {
                 drop(state);
@@ -256,6 +275,7 @@ impl SharedPool {
             state.idle_threads.retain(|other| other.id() != thread.id());
         }
         state.running_count -= 1;
+        state.free_numbers.insert(number);
         drop(state);
         self.thread_ended.notify_all();
     }
@@ -334,6 +354,29 @@ mod tests {
                 pool.queue_task(move || _ = barrier.wait());
             }
             barrier.wait();
+        }
+    }
+
+    #[test]
+    fn concurrent_threads_get_distinct_numbers_that_later_threads_reuse() {
+        static NUMBERS: Mutex<Vec<usize>> = Mutex::new(Vec::new());
+        let record_number = |number| {
+            NUMBERS.lock().unwrap().push(number);
+            CoreRole::Helper(number)
+        };
+        let options = PoolOptions::new("test", ThreadClass::Interactive, 3);
+        let options = options.with_idle_timeout(Duration::ZERO).with_core_roles(record_number);
+        let pool = ThreadPool::new(options).unwrap();
+        for _ in 0..2 {
+            let barrier = Arc::new(Barrier::new(4));
+            for barrier in std::iter::repeat_n(Arc::clone(&barrier), 3) {
+                pool.queue_task(move || _ = barrier.wait());
+            }
+            barrier.wait();
+            wait_for_thread_count(&pool, 0);
+            let mut numbers = mem::take(&mut *NUMBERS.lock().unwrap());
+            numbers.sort_unstable();
+            assert_eq!(numbers, [0, 1, 2]);
         }
     }
 

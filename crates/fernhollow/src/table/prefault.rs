@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use vsrlog::resources::{PoolOptions, ThreadClass, ThreadPool};
+use vsrlog::resources::{CoreRole, PoolOptions, ThreadClass, ThreadPool};
 
 use super::mapping::{HUGE_PAGE_BYTES, Mapping};
 
@@ -25,7 +25,8 @@ pub(super) struct Prefaulter(ThreadPool);
 
 impl Prefaulter {
     pub(super) fn start() -> io::Result<Self> {
-        let options = PoolOptions::new("ledger-prefault", ThreadClass::Compute, 1);
+        let options = PoolOptions::new("ledger-prefault", ThreadClass::Compute, 1)
+            .with_core_roles(|_| CoreRole::Background);
         ThreadPool::new(options.mark_optional().with_idle_timeout(IDLE_TIMEOUT)).map(Self)
     }
 

@@ -117,9 +117,12 @@ pub struct NetworkConfig {
     pub socket_buffer_bytes: usize,
     /// The number of a replica's threads for client connections. The default depends on the cores.
     pub client_thread_count: Option<u8>,
-    /// Whether a replica's event loop gets a processor that its other threads avoid. It gains 0.35 ms at the median
-    /// of a full batch (`journal/core-placement.md`), and is off because the loop cannot leave a processor that another
-    /// process uses. Turn it on where the replica has its processors to itself.
+    /// Whether a replica gives the threads of its commit path their own cores, while no other program uses those. Turn it
+    /// off to set the affinities of single threads yourself.
+    pub places_threads: bool,
+    /// Has no effect, because `places_threads` replaces it.
+    #[doc(hidden)]
+    #[serde(skip_serializing)]
     pub pins_event_loop: bool,
     /// The algorithm that limits what this process sends.
     pub congestion_control: CongestionControl,
@@ -131,6 +134,7 @@ impl Default for NetworkConfig {
         Self {
             socket_buffer_bytes: options.socket_buffer_size,
             client_thread_count: None,
+            places_threads: true,
             pins_event_loop: false,
             congestion_control: options.congestion_control,
         }

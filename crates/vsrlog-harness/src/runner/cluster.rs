@@ -185,10 +185,9 @@ impl Cluster {
         let mut replica_commands = Vec::new();
         for replica in 0..replica_count {
             let path = directory.join(format!("replica-{replica}.toml"));
-            let mut replica_config = create_config(Node::Replica(replica));
+            let replica_config = create_config(Node::Replica(replica));
             let mut command = commands.create_replica_command(&path, replica);
             if let Some(placement) = &placement {
-                replica_config.network.pins_event_loop = true;
                 placement.pin_replica_command(&mut command, replica);
             }
             replica_config.save(&path)?;

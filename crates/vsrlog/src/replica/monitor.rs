@@ -1,4 +1,4 @@
-//! Logs changes of the replica's status, watches its memory, and waits for the other tasks when the replica stops.
+//! Logs changes of the replica's status, watches its memory and cores, and waits for the other tasks when the replica stops.
 //!
 //! Logging can block, so it is done here, from snapshots. A healthy replica logs nothing here.
 
@@ -10,7 +10,7 @@ use vsrlog_core::{ReplicaStatus, TraceEvent, TransferProgress, ViewChangeReport}
 use vsrlog_format::storage::StoredState;
 use vsrlog_format::types::ReplicaId;
 use vsrlog_format::verdict::Divergence;
-use vsrlog_transport::ReplicaEvent;
+use vsrlog_transport::{CorePlacer, ReplicaEvent};
 
 use super::clock_log::ClockLog;
 use super::lifecycle::Lifecycle;
@@ -90,6 +90,7 @@ impl Drop for StopGuard<'_> {
     }
 }
 
+#[expect(clippy::too_many_arguments, reason = "each is the subject of one periodic job")]
 pub(super) async fn run_monitor(
     lifecycle: &Lifecycle,
     workers: TaskGroup,
@@ -98,6 +99,7 @@ pub(super) async fn run_monitor(
     view_changes: &Receiver<ViewChangeReport>,
     memory_limit: Option<u64>,
     catch_up: &CatchUp,
+    mut placer: CorePlacer,
 ) {
     let _guard = StopGuard { lifecycle, workers: Some(workers) };
     let replica = lifecycle.replica.0;
@@ -106,6 +108,7 @@ pub(super) async fn run_monitor(
     let mut transfer_log_time = Instant::now();
     let mut clock_log = ClockLog::default();
     while lifecycle.wait_for_poll(POLL_INTERVAL).await {
+        placer.review_placement();
         memory_limit.into_iter().for_each(release_memory_near_limit);
         for event in trace_events.try_iter().take(trace_events.len()) {
             tracing::debug!(replica, ?event, "protocol event");

@@ -8,7 +8,6 @@ use vsrlog_transport::{
     Waker,
 };
 
-use super::affinity::ReservedProcessor;
 use super::key_file::KeyFile;
 use super::lifecycle::Lifecycle;
 use super::memory_plan::MemoryPlan;
@@ -28,7 +27,6 @@ pub(super) struct Network {
     pub(super) protocol: Arc<ProtocolRunner>,
     pub(super) event_queues: EventQueues,
     pub(super) peers: PeerAddresses,
-    pub(super) reservation: Option<ReservedProcessor>,
 }
 
 impl Network {
@@ -38,11 +36,6 @@ impl Network {
         key_file: &KeyFile,
     ) -> Result<Self, ReplicaError> {
         let StartContext { config, replica, .. } = *context;
-        let reservation = config
-            .network
-            .pins_event_loop
-            .then(|| ReservedProcessor::reserve_for(replica))
-            .transpose()?;
         let waker = Waker::new().map_err(|error| ReplicaError::Transport(Arc::new(error)))?;
         let event_loop = EventLoop::new(waker.clone());
         let (protocol, event_queues) =
@@ -58,7 +51,7 @@ impl Network {
             (Arc::clone(&protocol), waker),
         )?;
         let transport = Arc::new(transport);
-        Ok(Self { transport, event_loop, peer_loop, protocol, event_queues, peers, reservation })
+        Ok(Self { transport, event_loop, peer_loop, protocol, event_queues, peers })
     }
 }
 

@@ -11,9 +11,8 @@ use vsrlog_executor::ExecutorCommand;
 use vsrlog_executor::state_machine::StateMachine;
 use vsrlog_format::storage::{ReadCommand, WriteCommand};
 use vsrlog_storage::{LogReader, LogWriter};
-use vsrlog_transport::{ReplicaTransport, ThreadClass};
+use vsrlog_transport::{CorePlacer, ReplicaTransport, ThreadClass};
 
-use super::affinity::pin_current_thread;
 use super::checkpoint_threads::{self, CheckpointerCommand, HistoryRunner};
 use super::chunks::{self, Pacer, ReadPool, StoreContext};
 use super::client_output::ClientOutput;
@@ -55,8 +54,7 @@ pub(super) fn start_workers(
     core: Core,
     state_machine: impl StateMachine + Send + 'static,
 ) -> Result<Replica, ReplicaError> {
-    let Network { transport, event_loop, peer_loop, protocol, event_queues, peers, reservation } =
-        network;
+    let Network { transport, event_loop, peer_loop, protocol, event_queues, peers } = network;
     let Directory { disk, writer, reader, preparer, scrubber, store, catch_up, key_file } =
         directory;
     let StartContext { config, replica, memory_limit, ref lifecycle, ref disk_load, .. } = context;
@@ -124,9 +122,7 @@ pub(super) fn start_workers(
         next_report_time: Default::default(),
     };
     let (loop_lifecycle, name) = (Arc::clone(lifecycle), format!("vsr{replica}-protocol"));
-    let loop_processor = reservation.as_ref().map(|processor| processor.index);
-    let prepare_thread = move || loop_processor.into_iter().for_each(pin_current_thread);
-    event_loop.spawn_thread(name.clone(), peer_loop, prepare_thread, move |message| {
+    event_loop.spawn_thread(name.clone(), peer_loop, move |message| {
         loop_lifecycle.record_error(ReplicaError::ThreadPanic { thread: name, message });
     })?;
     let mut workers = builder.workers;
@@ -136,6 +132,8 @@ pub(super) fn start_workers(
     let (monitor, monitored_status) = (TaskGroup::new(lifecycle, &threads), Arc::clone(&status));
     // The monitor announces that the directory is free, so this thread must no longer hold it.
     drop(builder.store);
+    let placer =
+        CorePlacer::new(config.network.places_threads && threads.tenancy == Tenancy::SingleGroup);
     monitor.spawn_task(Role::Monitor, async move |lifecycle| {
         monitor::run_monitor(
             &lifecycle,
@@ -145,6 +143,7 @@ pub(super) fn start_workers(
             &view_change_receiver,
             memory_limit,
             &catch_up,
+            placer,
         )
         .await;
         Ok(())

@@ -111,14 +111,12 @@ impl EventLoop {
         &self,
         name: String,
         mut peers: PeerLoop,
-        prepare_thread: impl FnOnce() + Send + 'static,
         report_panic: impl FnOnce(String) + Send + 'static,
     ) -> Result<(), SpawnError> {
         let commands = self.command_receiver.lock().ok().and_then(|mut receiver| receiver.take());
         let commands = commands.expect("an event loop has one thread");
         let run_loop = move || {
             ThreadClass::Interactive.assign_current_thread();
-            prepare_thread();
             let mut tasks = TaskTable::default();
             if let Err(panic) =
                 catch_unwind(AssertUnwindSafe(|| tasks.run_loop(&commands, &mut peers)))

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use vsrlog_format::types::ReplicaId;
-use vsrlog_transport::{PoolOptions, ThreadClass, ThreadPool};
+use vsrlog_transport::{CoreRole, PoolOptions, ThreadClass, ThreadPool};
 
 pub(crate) use self::event_loop::{EventLoop, LoopTask, LoopWaker};
 pub(crate) use self::limited_pool::LimitedPool;
@@ -60,6 +60,13 @@ impl Role {
         SchedulerOptions {
             name: format!("vsr{replica}-{name}"),
             class,
+            core_role: match self {
+                Self::Wal => Some(CoreRole::LogWriter),
+                Self::Maintain => Some(CoreRole::Background),
+                _ => None,
+            },
+            // The state machine may start threads, which must not inherit a single core.
+            sleep_role: (self == Self::Apply).then_some(CoreRole::Apply),
             // These tasks recurse once for each level of the state's nesting.
             stack_size: matches!(self, Self::Apply | Self::Checkpoint)
                 .then_some(vsrlog_value::STATE_STACK_BYTES),

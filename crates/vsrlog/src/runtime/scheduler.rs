@@ -17,7 +17,7 @@ use std::task::{Context, Wake, Waker};
 use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, Instant};
 
-use vsrlog_transport::ThreadClass;
+use vsrlog_transport::{CoreRole, ThreadClass};
 
 use super::SpawnError;
 use super::timer::take_task_deadline;
@@ -32,6 +32,9 @@ pub(super) struct SchedulerOptions {
     /// The name of each thread.
     pub(super) name: String,
     pub(super) class: ThreadClass,
+    pub(super) core_role: Option<CoreRole>,
+    /// Replaces `core_role` while a thread has no task to run.
+    pub(super) sleep_role: Option<CoreRole>,
     pub(super) stack_size: Option<usize>,
     /// The number of tasks that run at a time, without those that have run for `stall_timeout`.
     pub(super) max_active_count: usize,
@@ -265,6 +268,7 @@ impl Shared {
 
     fn run_thread(self: &Arc<Self>) {
         self.options.class.assign_current_thread();
+        self.options.core_role.into_iter().for_each(CoreRole::assign_current_thread);
         let (thread, mut last_task_id, mut last_run_time) = (thread::current(), None, None);
         let mut exit_time = Instant::now() + self.options.idle_timeout;
         let mut state = self.lock_state();
@@ -299,7 +303,8 @@ impl Shared {
                 IdleThread { thread: thread.clone(), wake_time, last_task_id, last_run_time };
             state.idle_threads.insert(index, idle);
             drop(state);
-            thread::park_timeout(wake_time - now);
+            let sleep = || thread::park_timeout(wake_time - now);
+            self.options.sleep_role.map_or_else(sleep, |role| role.run_in_role(sleep));
             state = self.lock_state();
             state.idle_threads.retain(|idle| idle.thread.id() != thread.id());
         }
@@ -338,6 +343,8 @@ mod tests {
         let options = SchedulerOptions {
             name,
             class,
+            core_role: None,
+            sleep_role: None,
             stack_size: None,
             max_active_count,
             stall_timeout,
