@@ -40,6 +40,8 @@ pub(crate) fn start_heap_prefaulting() {
                 for address in addresses.step_by(HUGE_PAGE_BYTES) {
                     let page =
                         std::ptr::without_provenance_mut(address - address % HUGE_PAGE_BYTES);
+                    // The time slice must not end during the call, or the lock stays held for another thread's slice.
+                    std::thread::yield_now();
                     // SAFETY: this advice changes no content, whoever uses the page now, and fails if it is not mapped.
                     let _ = unsafe { madvise(page, HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite) };
                 }

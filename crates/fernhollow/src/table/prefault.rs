@@ -39,6 +39,8 @@ impl Prefaulter {
                 // One huge page per call: the call holds the lock that every `mmap` of the process needs.
                 for offset in bytes.step_by(HUGE_PAGE_BYTES) {
                     let Some(mapping) = mapping.upgrade() else { break };
+                    // The time slice must not end during the call, or the lock stays held for another thread's slice.
+                    std::thread::yield_now();
                     mapping.commit_huge_page(offset);
                 }
             });
