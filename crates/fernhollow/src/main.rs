@@ -82,6 +82,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    vsrlog::server::enable_watchdog();
     run_command(vsrlog_cli::parse_arguments::<CommandLine>().command).unwrap_or_else(|error| {
         let exit_code = report_error(&error);
         // Shells report a command that SIGINT ended with this code.

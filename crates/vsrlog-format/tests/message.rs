@@ -127,6 +127,8 @@ fn create_samples() -> Vec<Message> {
         has_preserved_log: true,
         stall_handover_count: 1,
         is_disk_admitted: true,
+        is_active: true,
+        reserved: [0; 7],
         history: Default::default(),
         max_checkpoint_interval_bytes: 1 << 20,
         max_in_flight_bytes: 1 << 19,

@@ -256,6 +256,7 @@ impl ClientTransport {
                 LinkEvent::DataArriving => ClientEvent::DataArriving(to_replica(link)),
                 LinkEvent::RequestInTransit => ClientEvent::RequestInTransit(to_replica(link)),
                 LinkEvent::Refused(..)
+                | LinkEvent::CrashNotice(_)
                 | LinkEvent::DialRequested { .. }
                 | LinkEvent::RemovalNotification(_) => return,
                 LinkEvent::Disconnected(error) => {

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 
 use vsrlog_format::quorum::MAX_REPLICA_COUNT;
 use vsrlog_format::types::{
-    Checksum, ClientIdentity, ClusterId, Epoch, ReplicaId, StateMachineName,
+    BootId, Checksum, ClientIdentity, ClusterId, Epoch, ReplicaId, StateMachineName,
 };
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -39,6 +39,8 @@ pub(crate) enum LinkEvent<'a> {
     },
     /// See [`crate::ReplicaEvent::RemovalNotification`].
     RemovalNotification(Epoch),
+    /// See [`crate::ReplicaEvent::CrashNotice`]. The event belongs to no link.
+    CrashNotice(BootId),
     Messages(ClientIdentity, MessageBatch),
     /// A client receives data that has not yet completed a message.
     DataArriving,

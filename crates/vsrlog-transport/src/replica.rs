@@ -17,7 +17,7 @@ use std::time::Instant;
 use vsrlog_format::message::{Message, TrafficClass};
 use vsrlog_format::quorum::MAX_REPLICA_COUNT;
 use vsrlog_format::types::{
-    ClientAddress, ClusterId, ConnectionId, Epoch, ReplicaId, StateMachineName,
+    BootId, ClientAddress, ClusterId, ConnectionId, Epoch, ReplicaId, StateMachineName,
 };
 
 use crate::body_pool::BodyPool;
@@ -142,6 +142,8 @@ pub enum ReplicaEvent {
     ReplicaRefused(SocketAddr, ConnectionError),
     /// An authenticated replica has shown that this epoch has no member with the local replica's id.
     RemovalNotification(Epoch),
+    /// A [`Watchdog`](crate::Watchdog) reports that the process of this boot has ended.
+    CrashNotice(BootId),
     /// An authenticated replica has refused the local key, because its owner is no member of this epoch.
     KeyRevoked(Epoch),
     /// A client or an operator connected. This precedes its messages.
@@ -653,6 +655,7 @@ fn create_owner(
             LinkEvent::DialRequested { address, has_new_key } => lock_requests(&dial_requests)
                 .record_request(Instant::now(), replica, address, has_new_key),
             LinkEvent::RemovalNotification(epoch) => sink(ReplicaEvent::RemovalNotification(epoch)),
+            LinkEvent::CrashNotice(boot_id) => sink(ReplicaEvent::CrashNotice(boot_id)),
             LinkEvent::Refused(address, error) => {
                 sink(ReplicaEvent::ReplicaRefused(address, error))
             }
@@ -702,6 +705,7 @@ fn convert_client_event(connection: ConnectionId, event: LinkEvent<'_>) -> Repli
         LinkEvent::DialRequested { .. } | LinkEvent::RemovalNotification(_) => {
             unreachable!("only the profile `Bulk` reports it")
         }
+        LinkEvent::CrashNotice(boot_id) => ReplicaEvent::CrashNotice(boot_id),
         LinkEvent::Disconnected(_) => ReplicaEvent::ClientDisconnected(connection),
         LinkEvent::Refused(address, error) => ReplicaEvent::ReplicaRefused(address, error),
     }

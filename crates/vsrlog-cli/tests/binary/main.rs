@@ -43,5 +43,6 @@ mod store_fixture;
 mod suspension;
 mod upgrade;
 mod verify;
+mod watchdog;
 
 const PROGRAM_PATH: &str = env!("CARGO_BIN_EXE_vsrlog");

@@ -225,6 +225,8 @@ define_trace_events! {
     AcceptedHandover,
     /// A suspected primary was heard again, so the timeout grew unless that took very long.
     SuspicionWasFalse,
+    /// The replica was told that the process of a heard peer has ended.
+    LearnedOfCrash,
     /// The replica had a quorum of complaints and entered a view that it would lead.
     ProposedView,
     /// The proposed view was not the next one.

@@ -2,7 +2,7 @@
 //! decides when heartbeats leave.
 
 use vsrlog_format::message::{Heartbeat, Payload, Role};
-use vsrlog_format::types::{ReplicaId, ReplicaSet, View};
+use vsrlog_format::types::{BootId, ReplicaId, ReplicaSet, View};
 use vsrlog_format::verdict::Verdict;
 
 use crate::replica::Replica;
@@ -17,6 +17,17 @@ impl Replica {
         verdicts
             .filter(|record| matches!(record.find_verdict(), Some(Verdict::Outvoted { .. })))
             .count()
+    }
+
+    /// Takes a report that the process of `boot_id` has ended, which counts like a timeout. A wrong report costs at
+    /// most a view change.
+    pub fn handle_crash_notice(&mut self, boot_id: BootId) {
+        if self.peers.record_crash(self.get_now(), boot_id).is_some() {
+            self.trace_event(TraceEvent::LearnedOfCrash);
+            self.ticks.require_ticks_until(create_context!(self).compute_urgency_end());
+            self.actions.request_heartbeat();
+            self.actions.request_step();
+        }
     }
 
     /// Returns what this replica's heartbeat says now, without its times and the fields of a link.
@@ -45,6 +56,7 @@ impl Replica {
                 || self.liveness.get_election().is_complaining()
                 || self.state.get_determinism().is_outvoted()
                 || self.consensus.find_view_start().is_none(),
+            is_active: self.heartbeats.is_active(&create_context!(self)),
             is_serving: self.is_serving(),
             configured_rollback_tolerance: self.config.rollback_tolerance as u8,
             is_backlogged: self.entry_point.is_backlogged(&create_context!(self)),
@@ -132,7 +144,7 @@ impl Replica {
         self.advance_verdict();
         if let Some(silence) =
             self.liveness.take_false_suspicion(&create_context!(self), sender, heartbeat.boot_id)
-            && self.peers.record_silence(silence)
+            && self.peers.record_false_suspicion(self.get_now(), silence)
         {
             self.trace_event(TraceEvent::SuspicionWasFalse);
         }

@@ -135,6 +135,7 @@ impl Message {
         let payload = join_payload(header, body)?;
         let has_zero_reserved_bytes = match &payload {
             Payload::DoViewChange(vote, _) => is_zero(&vote.reserved),
+            Payload::Heartbeat(heartbeat) => is_zero(&heartbeat.reserved),
             Payload::ViewNotification(notification) => is_zero(&notification.reserved),
             Payload::BodyReceipt(receipt) => is_zero(&receipt.reserved),
             Payload::ForwardedRequest(fields, _) | Payload::ForwardedChecksum(fields, _) => {

@@ -125,7 +125,7 @@ pub enum ViewChangeReason {
     Unknown = 1,
     #[error("the replicas started without a primary")]
     Boot = 2,
-    #[error("the primary was not heard for the suspicion timeout")]
+    #[error("the primary crashed, or was not heard for the suspicion timeout")]
     PrimarySilent = 3,
     #[error("the primary restarted")]
     PrimaryRestarted = 4,
@@ -352,6 +352,10 @@ define_wire_struct! {
         stall_handover_count: u8,
         /// Whether the latest admitted boot of the sender ran on the sender's current disk.
         is_disk_admitted: bool,
+        /// Whether the sender is a primary that sends a heartbeat at every tick, and will for many more.
+        is_active: bool,
+        /// Zero.
+        reserved: [u8; 7],
     }
 }
 

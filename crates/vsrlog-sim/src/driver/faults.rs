@@ -45,6 +45,8 @@ define_faults! {
     Reconfiguration = 0,
     /// A replica restarts with a newer or an older binary.
     Upgrade = 0,
+    /// Most replicas are told that one has crashed, which is true half of the time.
+    CrashNotice = 2,
     Pause = 2,
     Stall = 2,
     Slowdown = 1,
@@ -192,6 +194,7 @@ impl Driver {
         self.record_mark(fault.get_mark());
         match fault {
             Fault::Crash => self.crash_replica(replica),
+            Fault::CrashNotice => self.report_crash(replica),
             Fault::ProcessExit => self.end_processes(replica),
             Fault::Relocation => self.relocate_replicas(replica),
             Fault::PowerLoss => self.cut_power(replica),
@@ -333,6 +336,15 @@ impl Driver {
             _ => self.cluster.crash_during_write(replica),
         }
         self.schedule_boot(replica);
+    }
+
+    fn report_crash(&mut self, replica: ReplicaId) {
+        let mut receivers = self.list_other_replicas(&[replica]);
+        receivers.retain(|_| self.rng.sample_bernoulli(0.9));
+        self.cluster.report_crash(replica, &receivers);
+        if self.rng.bool() {
+            self.crash_replica(replica);
+        }
     }
 
     pub(super) fn request_handover(&mut self, replica: ReplicaId) {

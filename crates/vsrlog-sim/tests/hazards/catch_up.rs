@@ -185,7 +185,9 @@ fn slow_zone_or_faulty_replicas_do_not_slow_admission() {
         let (cluster, share) = run_with_slow_replicas(percents);
 
         assert!(share > 0.99, "the committed share is {share} with {percents:?}");
-        assert!(compute_lag_s(&cluster, F) > 3.0, "{cluster}");
+        // Each state transfer resets the lag, which by then exceeds the retained log.
+        let has_transferred = cluster.get_status(F).transfer_count > 0;
+        assert!(compute_lag_s(&cluster, F) > 3.0 || has_transferred, "{cluster}");
     }
 }
 

@@ -67,6 +67,91 @@ fn failover_takes_one_timeout_and_a_few_round_trips_also_for_a_zone() {
     }
 }
 
+/// Starts a cluster whose backups have observed an active primary on a calm network.
+fn start_with_calm_load(seed: u64) -> (Cluster, ClientId) {
+    let (mut cluster, client) = start_with_seed(seed);
+    run_load(&mut cluster, client, Duration::from_millis(12_000 + seed));
+    (cluster, client)
+}
+
+#[test]
+fn active_primary_is_replaced_after_a_few_heartbeat_intervals_on_a_calm_network() {
+    for seed in 0..3 {
+        let duration = measure_failover(&mut start_with_calm_load(seed).0);
+
+        assert!(duration < Duration::from_millis(30), "seed {seed} took {duration:?}");
+    }
+}
+
+#[test]
+fn end_of_the_load_and_onset_of_loss_depose_no_primary() {
+    for seed in 0..3 {
+        let (mut cluster, client) = start_with_calm_load(seed);
+        cluster.run_for(Duration::from_secs(3));
+        assert_eq!(cluster.count_event(TraceEvent::ProposedView), 1, "seed {seed}");
+
+        run_load(&mut cluster, client, Duration::from_secs(1));
+        cluster.get_network_options_mut().loss_probability = 0.3;
+        run_load(&mut cluster, client, Duration::from_secs(5));
+        assert_eq!(cluster.count_event(TraceEvent::ProposedView), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn pauses_of_50_ms_at_every_primary_cost_at_most_one_view_change_per_minute() {
+    let (mut cluster, client) = start_with_calm_load(1);
+
+    for _ in 0..5 {
+        let primary = cluster.find_primary().unwrap();
+        cluster.pause_replica(primary);
+        cluster.run_for(Duration::from_millis(50));
+        cluster.resume_replica(primary);
+        run_load(&mut cluster, client, Duration::from_secs(8));
+    }
+
+    assert_eq!(cluster.count_started_views(), 2);
+}
+
+#[test]
+fn pause_of_all_replicas_deposes_no_active_primary() {
+    let (mut cluster, client) = start_with_calm_load(1);
+
+    [A, B, C, D, E, F].into_iter().for_each(|replica| cluster.pause_replica(replica));
+    cluster.run_for(Duration::from_millis(500));
+    [B, C, D, E, F].into_iter().for_each(|replica| cluster.resume_replica(replica));
+    cluster.run_for(Duration::from_millis(10));
+    cluster.resume_replica(A);
+    run_load(&mut cluster, client, Duration::from_millis(200));
+
+    assert_eq!(cluster.count_event(TraceEvent::ProposedView), 1);
+}
+
+#[test]
+fn crash_notice_replaces_an_idle_or_active_primary_without_a_timeout() {
+    for seed in 0..10 {
+        let (mut cluster, client) = start_with_seed(seed);
+        run_load(&mut cluster, client, Duration::from_millis(100));
+        cluster.run_for(Duration::from_secs(seed % 2 * 3));
+
+        cluster.report_crash(A, &[B, C, D, E, F]);
+        let duration = measure_failover(&mut cluster);
+
+        assert!(duration < Duration::from_millis(12), "seed {seed} took {duration:?}");
+    }
+}
+
+#[test]
+fn false_crash_notice_excludes_no_replica_for_long() {
+    let (mut cluster, client) = start_with_seed(1);
+
+    cluster.report_crash(A, &[B, C, D]);
+    cluster.report_crash(F, &[A, B, C, D, E]);
+    run_load(&mut cluster, client, Duration::from_millis(200));
+
+    assert_eq!(cluster.count_started_views(), 1);
+    assert_eq!(cluster.get_status(B).linked_replicas, [A, C, D, E, F]);
+}
+
 /// Each pause is longer than the last, and the later ones exceed the configured timeout.
 #[test]
 fn timeout_grows_with_the_pauses_of_a_starved_primary_and_decays_afterwards() {

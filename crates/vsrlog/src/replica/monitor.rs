@@ -112,6 +112,9 @@ pub(super) async fn run_monitor(
         memory_limit.into_iter().for_each(release_memory_near_limit);
         for event in trace_events.try_iter().take(trace_events.len()) {
             tracing::debug!(replica, ?event, "protocol event");
+            if event == TraceEvent::LearnedOfCrash {
+                tracing::warn!(replica, "the watchdog of a peer has reported its crash");
+            }
         }
         log_view_changes(replica, view_changes);
         let status = shared_status.get_status();

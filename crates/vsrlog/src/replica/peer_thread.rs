@@ -1,11 +1,11 @@
-//! Makes the transport follow the replica's membership, and logs each new one.
+//! Makes the transport and the watchdog follow the replica's membership, and logs each new one.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use vsrlog_core::ReplicaStatus;
 use vsrlog_format::types::ReplicaId;
-use vsrlog_transport::ReplicaTransport;
+use vsrlog_transport::{BootSecret, ReplicaTransport, Watchdog};
 
 use super::lifecycle::Lifecycle;
 use super::removal_notifications::RemovalNotifications;
@@ -19,6 +19,7 @@ pub(super) async fn follow_membership(
     lifecycle: &Lifecycle,
     mut peers: PeerAddresses,
     mut notifications: RemovalNotifications,
+    secret: BootSecret,
     shared_status: &SharedStatus,
     transport: &ReplicaTransport,
 ) {
@@ -34,12 +35,24 @@ pub(super) async fn follow_membership(
     for (peer, addresses) in peers.iter_addresses().filter(|(_, addresses)| addresses.len() > 1) {
         set_addresses(peer, addresses);
     }
+    let log_watchdog_error = |error| {
+        tracing::warn!(
+            replica,
+            "the watchdog has failed, so peers notice a crash by their timeout: {error}"
+        );
+    };
+    let mut watchdog = Watchdog::start(secret).map_err(log_watchdog_error).ok().flatten();
     loop {
         let ReplicaStatus { membership, linked_replicas, wait_reason, .. } =
             shared_status.get_status();
         let is_linked = |peer| peer == lifecycle.replica || linked_replicas.contains(&peer);
         for (peer, addresses) in peers.update_peers(&membership, wait_reason.is_none(), is_linked) {
             set_addresses(peer, &addresses);
+        }
+        if let Some(watchdog) = &mut watchdog {
+            let others = peers.iter_addresses().filter(|&(peer, _)| peer != lifecycle.replica);
+            let addresses = others.flat_map(|(_, addresses)| addresses).copied().collect();
+            watchdog.set_addresses(addresses).unwrap_or_else(log_watchdog_error);
         }
         if let Err(error) = transport.process_dial_requests(is_linked) {
             tracing::error!(replica, "cannot dial a replica that requested it: {error}");

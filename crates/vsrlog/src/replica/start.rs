@@ -7,7 +7,8 @@ use vsrlog_core::{FatalError, ProtocolConfig};
 use vsrlog_executor::state_machine::StateMachine;
 use vsrlog_format::memory::MemoryEstimator;
 use vsrlog_format::storage::{ExecutableRecord, StoredState};
-use vsrlog_format::types::{BootId, ReplicaId, StateMachineName};
+use vsrlog_format::types::{ReplicaId, StateMachineName};
+use vsrlog_transport::BootSecret;
 
 use super::chunks::{DiskLoad, Pacer};
 use super::key_file::KeyFile;
@@ -26,6 +27,7 @@ use crate::objects::SegmentObjects;
 pub(super) struct StartContext<'a> {
     pub(super) config: &'a Config,
     pub(super) replica: ReplicaId,
+    pub(super) boot_secret: BootSecret,
     pub(super) state_machine_name: StateMachineName,
     /// That of `config`, within the memory limit, and with the properties of the state machine.
     pub(super) protocol_config: ProtocolConfig,
@@ -119,6 +121,7 @@ impl<'a> StartContext<'a> {
         Ok(Self {
             config,
             replica,
+            boot_secret: BootSecret(crate::random::generate_unique_number().to_le_bytes()),
             state_machine_name: name,
             protocol_config,
             memory_limit,
@@ -203,7 +206,7 @@ impl<'a> StartContext<'a> {
             frees_space: S::frees_space,
             memory_estimator: MemoryEstimator(S::estimate_request_memory),
             config: self.protocol_config.clone(),
-            boot_id: BootId((crate::random::generate_unique_number() as u64).max(1)),
+            boot_id: self.boot_secret.compute_boot_id(),
             trust_disk: options.trust_disk,
             restart_record,
         };

@@ -246,10 +246,18 @@ impl WorkerBuilder<'_> {
 
     fn start_peer_tracking(&mut self, peers: PeerAddresses, transport: Arc<ReplicaTransport>) {
         let status = Arc::clone(&self.status);
+        let secret = self.context.boot_secret;
         let notifications = RemovalNotifications::new(self.context.config);
         self.workers.spawn_task(Role::Peers, async move |lifecycle| {
-            peer_thread::follow_membership(&lifecycle, peers, notifications, &status, &transport)
-                .await;
+            peer_thread::follow_membership(
+                &lifecycle,
+                peers,
+                notifications,
+                secret,
+                &status,
+                &transport,
+            )
+            .await;
             Ok(())
         });
     }

@@ -42,6 +42,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    vsrlog::server::enable_watchdog();
     allocator::configure_allocator();
     let result = match vsrlog_cli::parse_arguments::<CommandLine>().command {
         Command::Append(arguments) => append::run_command(arguments),

@@ -90,6 +90,9 @@ impl Replica {
         let (now, is_primary) = (self.get_now(), sender == self.consensus.get_primary());
         if is_primary && let Some(backup) = self.consensus.find_backup_mut() {
             let silence = now - std::mem::replace(&mut backup.primary_heard_at, now);
+            if self.peers.is_active(sender, self.consensus.get_view()) {
+                self.peers.primary_timeout.record_gap(now, silence);
+            }
             // A longer one was a suspicion, which only a heartbeat of the same boot shows to be false.
             if silence < self.peers.get_timeout() {
                 self.peers.record_silence(silence);

@@ -42,6 +42,10 @@ impl Replica {
         if view <= self.consensus.get_view() {
             return stop_inconsistent(&mut self.actions, format!("no view follows view {view}"));
         }
+        // That primary may still count as heard, and the new view must not rely on it.
+        if self.liveness.get_election().find_complaint() == Some(ViewChangeReason::PrimarySilent) {
+            self.peers.suspect_replica(self.get_now(), self.consensus.get_primary());
+        }
         self.liveness.record_new_view(&create_context!(self), &mut self.actions, view, reason);
         self.consensus.enter_view(view);
         self.save_state();

@@ -39,7 +39,7 @@ impl Election {
         self.complaint.is_some()
     }
 
-    pub(super) fn find_complaint(&self) -> Option<ViewChangeReason> {
+    pub(in crate::replica) fn find_complaint(&self) -> Option<ViewChangeReason> {
         self.complaint
     }
 
@@ -103,9 +103,13 @@ impl StepContext<'_> {
 
     /// Returns the time until this backup suspects the primary, if that is still to come.
     pub(super) fn find_time_to_suspicion(&self) -> Option<Duration> {
-        let backup = self.consensus.find_backup()?;
-        let deadline = backup.primary_heard_at + self.peers.get_timeout();
+        let deadline = self.consensus.find_backup()?.primary_heard_at + self.get_primary_timeout();
         (deadline > self.get_now()).then(|| deadline - self.get_now())
+    }
+
+    /// Returns the silence after which a backup suspects the primary.
+    pub(in crate::replica) fn get_primary_timeout(&self) -> Duration {
+        self.peers.get_primary_timeout(self.consensus.get_primary(), self.consensus.get_view())
     }
 
     /// Returns the number of voters among the supporters and this replica.
@@ -187,7 +191,7 @@ impl Liveness {
                 .or(is_confirmation_overdue.then_some(ViewChangeReason::MembershipChange))
             }
             Phase::Backup(backup) => {
-                let is_silent = now - backup.primary_heard_at >= timeout;
+                let is_silent = now - backup.primary_heard_at >= context.get_primary_timeout();
                 if is_silent && !self.election.is_complaining() {
                     let boot_id = context.peers.compute_echo(primary_id, context.clock).1;
                     self.election.suspicion = Some((primary_id, boot_id, backup.primary_heard_at));

@@ -9,6 +9,7 @@ pub(super) mod idle;
 mod lag_timer;
 pub(super) mod peers;
 pub(super) mod placement;
+mod primary_timeout;
 pub(super) mod progress;
 pub(super) mod round_trips;
 mod view_change_timer;
