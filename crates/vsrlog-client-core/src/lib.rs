@@ -76,8 +76,9 @@ pub struct ClientConfig {
     /// The bytes of requests that are resent when a loss is only suspected. One larger request is
     /// allowed once the answer to a later message has shown that it is not merely queued.
     pub max_retry_bytes: usize,
-    /// A request of at least this many bytes also goes directly to a primary in another zone than the entry point.
-    /// That shortens its path, and doubles what the client sends. `usize::MAX` disables it.
+    /// A request of at least this many bytes also goes directly to the primary and, from the primary's zone, to a
+    /// replica of another zone. That shortens its path, and doubles or triples what the client sends. A client whose
+    /// link is too slow for that stops by itself. `usize::MAX` disables it.
     pub min_copied_request_bytes: usize,
     /// The delay after a replica has rejected a message as temporary. It doubles with each
     /// consecutive rejection.

@@ -32,7 +32,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use vsrlog_format::message::{
     self, CloseSession, Credit, Payload, Register, Registered, Rejection, RejectionReason,
-    ReplyUnavailable, Request, RequestCopy,
+    ReplyUnavailable, Request,
 };
 use vsrlog_format::session::RequestChain;
 use vsrlog_format::types::{
@@ -713,18 +713,11 @@ impl RequestPipeline {
             let number = acknowledged + (index as u64 + 1);
             let retry_count = *transmission_count;
             *transmission_count = retry_count.saturating_add(1);
-            let recipient = match retry_count {
-                0 => self.copies.select_recipient(context, &call.body, self.in_flight_bytes),
-                _ => None,
-            };
-            let copy_recipients = recipient.into_iter().collect();
-            let request = Request { session, number, acknowledged, retry_count, copy_recipients };
-            // The copy is first, because it has the longer path.
-            if let Some(recipient) = recipient {
-                let copy = RequestCopy { session, number };
-                context.send(recipient, Payload::RequestCopy(copy, call.body.clone()));
+            let request = Request { retry_count, ..Request::new(session, number, acknowledged) };
+            match retry_count {
+                0 => self.copies.send_request(context, request, &call.body, self.in_flight_bytes),
+                _ => context.send_to_entry_point(Payload::Request(request, call.body.clone())),
             }
-            context.send_to_entry_point(Payload::Request(request, call.body.clone()));
         }
     }
 }

@@ -128,13 +128,20 @@ impl Router {
         self.primary.1
     }
 
-    /// Returns the primary if it is in another zone than the entry point.
-    pub(super) fn find_remote_primary(&self) -> Option<ReplicaId> {
-        let (primary, find_zone) =
-            (self.get_primary(), |replica| self.membership.find_zone(replica));
-        let is_remote =
-            self.membership.contains(primary) && find_zone(primary) != find_zone(self.entry_point);
-        is_remote.then_some(primary)
+    /// Returns the replicas to which a copy shortens the path of a large request, in the order of sending. The
+    /// body must reach the primary and a second zone, so a client in the primary's zone also sends it to its spare.
+    pub(super) fn list_copy_recipients(&self) -> Vec<ReplicaId> {
+        let primary = self.get_primary();
+        let is_remote = |&replica: &ReplicaId| {
+            self.membership.find_zone(replica) != self.membership.find_zone(self.entry_point)
+        };
+        match self.spare.filter(is_remote) {
+            _ if !self.membership.contains(primary) => Vec::new(),
+            _ if is_remote(&primary) => vec![primary],
+            Some(spare) if primary == self.entry_point => vec![spare],
+            Some(spare) => vec![spare, primary],
+            None => Vec::new(),
+        }
     }
 
     pub(super) fn get_entry_point(&self) -> ReplicaId {

@@ -7,7 +7,7 @@ use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 use super::{EntryPoints, HEADER_SIZE, define_wire_struct};
 use crate::session::RequestChain;
 use crate::types::{
-    Instant, OpNumber, RegistrationNonce, ReplicaId, ReplicaSet, RequestNumber, SessionId,
+    Checksum, Instant, OpNumber, RegistrationNonce, ReplicaId, ReplicaSet, RequestNumber, SessionId,
 };
 
 define_wire_struct! {
@@ -67,11 +67,23 @@ impl Request {
     }
 }
 
-/// The unanswered bytes up to which a client sends copies, and so the most that the primary holds for it.
+/// The unanswered bytes up to which a client sends copies, and so the most that a replica holds for it.
 pub const MAX_COPIED_BYTES: usize = 2 << 20;
 
 define_wire_struct! {
-    /// Gives the primary the body of a [`Request`] that the client has sent to its entry point. It has no answer.
+    /// Tells the entry point of a [`Request`] with copies, before the client sends any of its bodies.
+    RequestAnnouncement {
+        /// The fields of that request.
+        request: Request,
+        /// The checksum of its body.
+        body_checksum: Checksum,
+        /// The size of its body.
+        body_size: u64,
+    }
+}
+
+define_wire_struct! {
+    /// Gives a replica the body of a [`Request`] that the client sends to its entry point. It has no answer.
     RequestCopy {
         /// The session.
         session: SessionId,
@@ -81,10 +93,25 @@ define_wire_struct! {
 }
 
 define_wire_struct! {
-    /// Says that the entry point forwards the body of a [`Request`] although the client has sent a copy.
+    /// Says that the copies of a [`Request`] were of no use.
     CopyDeclined {
         /// The time for which the client is to send no [`RequestCopy`].
         pause_ms: u64,
+        /// Whether the request has followed its [`RequestAnnouncement`] too late.
+        is_transfer_slow: bool,
+        /// Zero.
+        reserved: [u8; 7],
+    }
+}
+
+impl CopyDeclined {
+    /// Reports a slow transfer, and leaves the pause to the client.
+    pub const SLOW_TRANSFER: Self = Self { pause_ms: 0, is_transfer_slow: true, reserved: [0; 7] };
+
+    /// Returns the message that asks for a pause of at least `duration`.
+    pub fn create_pause(duration: Duration) -> Self {
+        let pause_ms = duration.as_millis() as u64 + 1;
+        Self { pause_ms, is_transfer_slow: false, reserved: [0; 7] }
     }
 }
 

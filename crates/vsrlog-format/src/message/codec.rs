@@ -138,9 +138,7 @@ impl Message {
             Payload::Heartbeat(heartbeat) => is_zero(&heartbeat.reserved),
             Payload::ViewNotification(notification) => is_zero(&notification.reserved),
             Payload::BodyReceipt(receipt) => is_zero(&receipt.reserved),
-            Payload::ForwardedRequest(fields, _) | Payload::ForwardedChecksum(fields, _) => {
-                is_zero(&fields.reserved)
-            }
+            Payload::CopyDeclined(declined) => is_zero(&declined.reserved),
             Payload::Prepare(prepare, _) => is_zero(&prepare.reserved),
             Payload::PrepareHeader(fields, _) => {
                 is_zero(&fields.reserved) && is_zero(&fields.prepare.reserved)
@@ -164,6 +162,7 @@ impl Message {
                 Payload::Chunk(_, body)
                 | Payload::ForwardedRequest(_, body)
                 | Payload::ForwardedChecksum(_, body)
+                | Payload::ForwardedAnnouncement(_, body)
                 | Payload::PrepareHeader(_, body)
                 | Payload::OperatorRequest(_, body)
                 | Payload::OperatorResponse(_, body)
@@ -296,6 +295,7 @@ define_commands! {
         RequestEntries = 71,
         CheckOp = 80,
         CreditRequest = 81,
+        RequestAnnouncement = 74,
         Registered = 128,
         Rejection = 131,
         ViewNotification = 132,
@@ -312,6 +312,7 @@ define_commands! {
         ForwardedRequest = 24,
         PrepareHeader = 25,
         ForwardedChecksum = 27,
+        ForwardedAnnouncement = 28,
         Submissions = 50,
         ValidationQuery = 56,
         ValidationResult = 57,

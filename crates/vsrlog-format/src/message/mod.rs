@@ -55,6 +55,7 @@ pub enum Payload {
     Prepare(Prepare, EntryRange),
     ForwardedRequest(ForwardedRequest, Body),
     ForwardedChecksum(ForwardedRequest, Body),
+    ForwardedAnnouncement(ForwardedRequest, Body),
     RequestBodies(BodyFence),
     PrepareHeader(PrepareHeader, Body),
     RequestBodyFence(BodyFence),
@@ -97,6 +98,7 @@ pub enum Payload {
     Register(Register),
     Request(Request, Body),
     CreditRequest(CreditRequest),
+    RequestAnnouncement(RequestAnnouncement),
     RequestCopy(RequestCopy, Body),
     Probe(Probe),
     CloseSession(CloseSession),
@@ -175,6 +177,7 @@ impl Payload {
             | Self::ForwardingFence(_)
             | Self::ForwardedRequest(..)
             | Self::ForwardedChecksum(..)
+            | Self::ForwardedAnnouncement(..)
             | Self::PrepareHeader(..)
             | Self::ValidationQuery(..)
             | Self::PrefetchQuery(..)
@@ -213,6 +216,7 @@ impl Payload {
             Self::Register(_)
             | Self::Request(..)
             | Self::CreditRequest(_)
+            | Self::RequestAnnouncement(_)
             | Self::RequestCopy(..)
             | Self::Probe(_)
             | Self::CloseSession(_)

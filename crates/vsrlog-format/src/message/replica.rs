@@ -377,18 +377,20 @@ define_wire_struct! {
         entry_points: ReplicaSet,
         /// Those of them that have forwarded the entries, if the range is large.
         origins: ReplicaSet,
+        /// The replicas that may write the entries slightly later, because the quorum does not need them.
+        deferring_replicas: ReplicaSet,
         /// Whether this answers an [urgent](RequestRange::is_urgent) request, and so is no bulk traffic.
         is_urgent: bool,
         /// Zero.
-        reserved: [u8; 7],
+        reserved: [u8; 3],
     }
 }
 
 impl Prepare {
     /// Returns the fields of a message for which no entry point waits.
     pub fn new(commit: OpNumber, transfer_id: u64) -> Self {
-        let (entry_points, origins) = Default::default();
-        Self { commit, transfer_id, entry_points, origins, is_urgent: false, reserved: [0; 7] }
+        let (entry_points, origins, deferring_replicas, is_urgent, reserved) = Default::default();
+        Self { commit, transfer_id, entry_points, origins, deferring_replicas, is_urgent, reserved }
     }
 }
 
@@ -403,7 +405,8 @@ define_wire_struct! {
 define_wire_struct! {
     /// A large request, from its entry point to every other replica. The primary admits it, and a backup
     /// keeps its body for the [`PrepareHeader`]. A primary that gets the body from the client is sent these
-    /// fields as a `ForwardedChecksum`, whose own body is the checksum of the request's.
+    /// fields as a `ForwardedChecksum`, whose own body is the checksum of the request's. A `ForwardedAnnouncement`
+    /// is the same with the token zero, and is sent before the request has arrived.
     ForwardedRequest {
         /// Its position among the entry point's submissions.
         token: u64,
@@ -415,10 +418,10 @@ define_wire_struct! {
         number: RequestNumber,
         /// See [`Request::acknowledged`].
         acknowledged: RequestNumber,
-        /// The entry point, and the replicas to which it sends this message.
+        /// The entry point, and the replicas that get the body from it or from the client.
         recipients: ReplicaSet,
-        /// Zero.
-        reserved: [u8; 4],
+        /// See [`Request::copy_recipients`].
+        copy_recipients: ReplicaSet,
     }
 }
 
@@ -430,8 +433,8 @@ impl ForwardedRequest {
         request: Request,
         recipients: ReplicaSet,
     ) -> Self {
-        let Request { session, number, acknowledged, .. } = request;
-        Self { token, identity, session, number, acknowledged, recipients, reserved: [0; 4] }
+        let Request { session, number, acknowledged, copy_recipients, .. } = request;
+        Self { token, identity, session, number, acknowledged, recipients, copy_recipients }
     }
 
     /// Returns the client's fields.

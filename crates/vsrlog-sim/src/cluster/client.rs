@@ -72,7 +72,7 @@ pub struct Answer {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ClientLocation {
     /// Whichever is the primary, so that a script need not follow its requests through another replica.
-    /// Such a client is connected to every replica.
+    /// Such a client is connected to every replica, and sends each request only to the primary.
     #[default]
     AtPrimary,
     /// This one.
@@ -251,7 +251,10 @@ impl Cluster {
     }
 
     fn create_client_host(&mut self, location: ClientLocation) -> ClientHost {
-        let config = self.options.client.clone();
+        let mut config = self.options.client.clone();
+        if location == ClientLocation::AtPrimary {
+            config.min_copied_request_bytes = usize::MAX;
+        }
         let mut client = Client::new(
             self.now,
             self.get_membership().clone(),

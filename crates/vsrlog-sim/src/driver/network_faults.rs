@@ -38,6 +38,8 @@ fn get_command_class(payload: &Payload) -> u32 {
         Payload::RequestChunk(_) | Payload::Chunk(..) | Payload::ChunkUnavailable(_) => 10,
         Payload::ForwardedRequest(..)
         | Payload::ForwardedChecksum(..)
+        | Payload::ForwardedAnnouncement(..)
+        | Payload::RequestAnnouncement(_)
         | Payload::RequestCopy(..)
         | Payload::RequestBodies(_)
         | Payload::BodyReceipt(_)

@@ -108,7 +108,9 @@ impl Recording<'_> {
             Payload::RequestCopy(copy, _) => {
                 self.record_request(copy.session, copy.number, Stage::Received)
             }
-            Payload::ForwardedRequest(request, _) | Payload::ForwardedChecksum(request, _) => {
+            Payload::ForwardedRequest(request, _)
+            | Payload::ForwardedChecksum(request, _)
+            | Payload::ForwardedAnnouncement(request, _) => {
                 self.record_request(request.session, request.number, Stage::Forwarded)
             }
             Payload::Submissions(_, body) => {

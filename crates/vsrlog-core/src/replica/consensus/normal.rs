@@ -41,6 +41,7 @@ impl Replica {
             &create_context!(self),
             entries,
             entry_points,
+            self.distribution.find_copy_recipients(&create_context!(self), entries),
         );
         self.record_sync_waiters(entries, prepare);
         let has_sent_header = self.distribution.stream_entries(
@@ -69,6 +70,9 @@ impl Replica {
             self.record_primary_heard(sender);
             self.repair.record_stream_arrival(entries.get_last_op());
             self.record_sync_waiters(entries, prepare);
+            if prepare.deferring_replicas.contains(self.id) {
+                self.deferred_write.allow_deferral(entries.get_last_op());
+            }
         }
         if self.repair.repair_damaged_entries(
             &mut create_log_context!(self),

@@ -74,6 +74,7 @@ impl BodyReceipts {
             .filter(|(backup, heartbeat)| {
                 heartbeat.late_sources.contains(entry_point)
                     && fields.recipients.contains(*backup)
+                    && !fields.copy_recipients.contains(*backup)
                     && tokens[backup.to_index()] < fields.token
             })
             .map(|(backup, _)| backup)
@@ -86,6 +87,13 @@ impl BodyReceipts {
                 .get_membership()
                 .find_replicated_value(others.chain([context.id]).map(|replica| (replica, true)));
         is_awaited.then_some(late_recipients)
+    }
+}
+
+impl StepContext<'_> {
+    /// Returns whether a backup has recently waited too long for a body of `entry_point`.
+    pub(super) fn is_late_source(&self, entry_point: ReplicaId) -> bool {
+        self.peers.iter_heard().any(|(_, heartbeat)| heartbeat.late_sources.contains(entry_point))
     }
 }
 
@@ -136,10 +144,8 @@ impl BodyDistribution {
         else {
             return false;
         };
-        if let Some(body) = self.client_copies.take_client_copy(actions, &fields, &checksum.clone())
-        {
-            self.body_receipts.held_messages[index][0].1.payload =
-                Payload::ForwardedRequest(fields, body);
+        if let Some(payload) = self.client_copies.take_client_copy(actions, fields, checksum) {
+            self.body_receipts.held_messages[index][0].1.payload = payload;
             return false;
         }
         let is_awaited = view == context.consensus.get_view()
