@@ -8,6 +8,7 @@ use serde_json::Value;
 use vsrlog_harness::Schedule;
 use vsrlog_harness::scenario::Scenario;
 
+use crate::clock_fixture::OffsetClock;
 use crate::fixture::{TestCluster, expect_error, send_signal};
 
 fn build_bench_command(cluster: &TestCluster, extra_keys: &str) -> Command {
@@ -67,14 +68,14 @@ fn write_that_the_run_did_not_send_fails_the_verification() {
     assert!(report["failures"][0].as_str().unwrap().contains("verification failed"), "{report}");
 }
 
-/// Starts the first of `process_count` processes. Returns it, its progress lines and its address.
+/// Starts the first of several processes. Returns it, its progress lines and its address.
 fn start_coordinator(
     cluster: &TestCluster,
     extra_keys: &str,
-    process_count: &str,
+    arguments: &[&str],
 ) -> (Child, Lines<BufReader<ChildStderr>>, String) {
     let mut command = build_bench_command(cluster, extra_keys);
-    command.args(["--listen", "127.0.0.1:0", "--processes", process_count]);
+    command.args(["--listen", "127.0.0.1:0"]).args(arguments);
     let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
     let line = lines.next().unwrap().unwrap();
@@ -94,7 +95,7 @@ fn three_processes_send_the_whole_schedule_and_are_verified_together() {
     let _processes = cluster.start_replicas();
     let keys =
         "verify_history = true\nfaults = [{ at_s = 1, kind = 'load', factor = 3, for_s = 1 }]";
-    let (mut coordinator, _lines, address) = start_coordinator(&cluster, keys, "3");
+    let (mut coordinator, _lines, address) = start_coordinator(&cluster, keys, &["--processes=3"]);
     std::net::TcpStream::connect(&address).unwrap().write_all(b"GET / HTTP/1.1\r\n").unwrap();
     let mut other_scenario = build_worker_command(&cluster, &address);
     let output = other_scenario.arg("--max-accounts=999").output().unwrap();
@@ -121,11 +122,37 @@ fn three_processes_send_the_whole_schedule_and_are_verified_together() {
 }
 
 #[test]
+fn stages_join_two_load_processes_and_a_replica_whose_clock_is_an_hour_ahead() {
+    let (cluster, clock) = (TestCluster::create(3), OffsetClock::create());
+    clock.set_offset(3600);
+    let _processes = clock.start_replicas(&cluster, 1);
+    let hidden_path = cluster.get_directory().join("hidden.key");
+    std::fs::rename(&cluster.config.operator_key, &hidden_path).unwrap();
+    expect_error(build_bench_command(&cluster, "").arg("--stages"), "operator certificate");
+    std::fs::rename(&hidden_path, &cluster.config.operator_key).unwrap();
+
+    let (mut coordinator, _lines, address) =
+        start_coordinator(&cluster, "", &["--processes=2", "--stages"]);
+    let mut worker = build_worker_command(&cluster, &address).spawn().unwrap();
+    assert!(coordinator.wait().unwrap().success() && worker.wait().unwrap().success());
+    let report = read_report(&cluster);
+    let (stages, get_number) = (&report["stages"], |value: &Value| value.as_f64().unwrap());
+    let request_count = get_number(&report["coverage"]["requests"]);
+    assert!(get_number(&stages["request_count"]) > 0.6 * request_count, "{stages}");
+    assert!(get_number(&stages["clock_error_ms"]) > 0.0, "{stages}");
+    // The last of the replicas' times would have the offset if it were not corrected.
+    for phase in stages["phases"].as_array().unwrap() {
+        assert!((0.0..600_000.0).contains(&get_number(&phase["typical_ms"][2])), "{stages}");
+    }
+}
+
+#[test]
 fn loss_of_either_process_fails_the_other() {
     for is_worker_killed in [true, false] {
         let cluster = TestCluster::create(1);
         let _processes = cluster.start_replicas();
-        let (mut coordinator, mut lines, address) = start_coordinator(&cluster, "", "2");
+        let (mut coordinator, mut lines, address) =
+            start_coordinator(&cluster, "", &["--processes=2"]);
         let mut worker = build_worker_command(&cluster, &address).spawn().unwrap();
         assert!(lines.any(|line| line.unwrap().contains("offering")));
         if is_worker_killed { worker.kill() } else { coordinator.kill() }.unwrap();

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use vsrlog::stages::{ClientTimes, LimitPart, StageReport, StageSampler, StageSamples};
 use vsrlog::storage::{BLOCK_SIZE, Block, Disk, FileDisk};
+use vsrlog::{Config, Connector};
 
 use super::Run;
 use super::clients::create_connector;
@@ -19,14 +20,17 @@ const TRANSMISSION_NS_PER_BYTE: f64 = 1.0 / 6.2 + 2.0 / 18.0;
 const APPLY_NS_PER_TRANSFER: f64 = 20.0;
 const WRITE_PROBE_COUNT: usize = 50;
 
+pub(super) fn create_operator_connector(config: &Config) -> anyhow::Result<Connector> {
+    create_connector(&config.to_operator_config()).context("--stages needs an operator certificate")
+}
+
 impl<D> Run<D> {
     /// Returns a sampler if the run has `--stages`.
     pub(super) async fn start_stage_sampler(&self) -> anyhow::Result<Option<StageSampler>> {
         if !self.options.stages {
             return Ok(None);
         }
-        let connector = create_connector(&self.config.to_operator_config());
-        let client = connector.context("--stages needs an operator certificate")?.connect().await?;
+        let client = create_operator_connector(&self.config)?.connect().await?;
         let load = &self.scenario.load;
         let requests_per_s = load.transfers_per_s / load.get_mean_batch_size();
         Ok(Some(StageSampler::start(&client, self.config.iter_replica_ids(), requests_per_s)))

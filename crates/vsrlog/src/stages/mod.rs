@@ -4,7 +4,10 @@
 //! converts them to its own clock. Its [`StageSamples`] yield a [`StageReport`], which divides each request's
 //! latency along its critical path. Without a sampler, a replica takes no timestamps.
 
+mod analysis;
 mod clock;
+mod core_usage;
+mod counters;
 mod critical_path;
 mod recorder;
 mod report;
@@ -12,8 +15,9 @@ mod sampler;
 mod table;
 #[cfg(test)]
 mod tests;
-mod usage;
 
+#[doc(hidden)]
+pub use self::counters::{CoreTimes, convert_ticks};
 pub use self::critical_path::{Activity, ClientTimes, Segment};
 pub(crate) use self::recorder::StageRecorder;
 pub use self::report::{
@@ -23,5 +27,3 @@ pub use self::report::{
 pub use self::sampler::{StageSampler, StageSamples};
 #[doc(hidden)]
 pub use self::table::format_table;
-#[doc(hidden)]
-pub use self::usage::{CoreTimes, convert_ticks};

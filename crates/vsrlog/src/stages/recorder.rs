@@ -16,7 +16,7 @@ use vsrlog_format::storage::{WriteCommand, WriteOperation};
 use vsrlog_format::types::{OpNumber, ReplicaId, RequestNumber, SessionId};
 
 use super::clock::convert_instant;
-use super::usage::read_process_usage;
+use super::counters::read_process_usage;
 
 /// Recording stops this long after the last query, so a sampler that vanishes leaves no cost.
 pub(super) const LEASE_DURATION: Duration = Duration::from_secs(4);

@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use vsrlog_format::stage_records::{ProcessUsage, StageBatch, StageQuery, StageRecord};
 
 use super::clock::{ClockOffsets, ClockSample, convert_instant};
-use super::usage::read_machine_id;
+use super::counters::read_machine_id;
 use crate::{Client, ClientError, ReplicaId};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
