@@ -199,5 +199,6 @@ fn stages_reports_the_requests_during_its_interval() {
     assert!(text.contains("\nwrite queue ") && !text.contains("reply to client"), "{text}");
     let json = cluster.run_client("stages --duration-s 1 --json");
     assert_eq!(serde_json::from_str::<serde_json::Value>(&json).unwrap()["request_count"], 0);
-    expect_error(&mut cluster.build_client_command("stages --duration-s 0"), "--duration-s");
+    let output = cluster.build_client_command("stages --duration-s 0").output().unwrap();
+    assert_eq!(output.status.code(), Some(2), "{output:?}");
 }
