@@ -25,9 +25,10 @@ pub struct StorageConfig {
     pub log_retention_mib: u64,
     /// The size of the log between two checkpoints: `protocol.checkpoint_interval_bytes` in MiB.
     pub checkpoint_interval_mib: Option<u64>,
-    /// The rate at which a checkpoint is written while the log is idle. Load raises it.
+    /// The rate at which a checkpoint is written while the log is idle. Under load, a checkpoint is spread over the
+    /// interval, at no less than an eighth of this rate.
     pub checkpoint_rate_mib_s: u64,
-    /// The same rate for chunks that are served to peers or fetched from them, for log reads, and for
+    /// The rate while the log is idle for chunks that are served to peers or fetched from them, for log reads, and for
     /// large reads of the history.
     pub transfer_rate_mib_s: u64,
     /// The fixed rate of the reads at a start. A restore is not paced while the log is idle.

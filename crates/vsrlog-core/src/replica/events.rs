@@ -9,6 +9,7 @@ use vsrlog_format::memory::MemoryBudget;
 use vsrlog_format::storage::{LogSpace, ReadOutcome};
 use vsrlog_format::types::{OpNumber, ReplicaSet};
 
+use crate::replica::CheckpointDemand;
 use crate::replica::Replica;
 use crate::replica::action::{TraceEvent, stop_inconsistent};
 use crate::replica::consensus::state::log::Reader;
@@ -121,6 +122,17 @@ impl Replica {
             &mut self.actions,
             event,
         );
+    }
+
+    /// Returns how soon the checkpoint that is being written is needed.
+    pub fn get_checkpoint_demand(&self) -> CheckpointDemand {
+        self.state.get_checkpoint_demand(&create_context!(self))
+    }
+
+    /// Records how long writing that checkpoint would still take at full speed, or `None` if that is unknown. While
+    /// the next one is overdue, a primary spreads the remaining admissions over this time.
+    pub fn set_checkpoint_remaining_time(&mut self, remaining_time: Option<std::time::Duration>) {
+        self.state.set_checkpoint_remaining_time(remaining_time);
     }
 
     /// Returns the linked members that are expected to write the checkpoint that this replica captures now.

@@ -354,8 +354,10 @@ define_wire_struct! {
         is_disk_admitted: bool,
         /// Whether the sender is a primary that sends a heartbeat at every tick, and will for many more.
         is_active: bool,
+        /// Whether the sender is a primary that needs a checkpoint before the end of the interval, and has not finished it.
+        is_checkpoint_requested: bool,
         /// Zero.
-        reserved: [u8; 7],
+        reserved: [u8; 6],
     }
 }
 

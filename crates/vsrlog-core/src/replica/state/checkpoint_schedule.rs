@@ -5,8 +5,8 @@
 //! pipeline ahead of the executor.
 //!
 //! The entry is *overdue* while the interval is used up and the previous checkpoint is not finished.
-//! Admission then slows down continuously, so that the load adapts to the checkpoints without a gap in
-//! replies. At `max_checkpoint_overrun_bytes` the entry is appended anyway: the primary's executor
+//! The primary then spreads the remaining admissions over the time that this checkpoint still needs, so that the load
+//! adapts to the checkpoints without a gap in replies. At `max_checkpoint_overrun_bytes` the entry is appended anyway: the primary's executor
 //! waits at it, and a peer that has finished takes over. `journal/bounded-memory.md` has the figures.
 //!
 //! A backup stops applying at the entry until its own previous checkpoint is finished, and its clients wait meanwhile. So
@@ -20,12 +20,17 @@ use std::time::Duration;
 use vsrlog_format::message::RejectionReason;
 use vsrlog_format::types::{Instant, OpNumber, ReplicaSet};
 
+use crate::replica::Phase;
 use crate::replica::action::{Actions, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::state::StateManager;
 
 /// The share of `max_checkpoint_overrun_bytes` that is admitted without delay.
 const UNDELAYED_OVERRUN_SHARE: f64 = 1.0 / 16.0;
+/// The overrun is spread over at most this multiple of `lag_timeout_ms`, whatever the checkpoint's estimate.
+const MAX_OVERRUN_LAG_TIMEOUTS: u32 = 25;
+/// If the estimate is too low, the time since the entry became overdue, divided by this, replaces it.
+const OVERDUE_TIME_DIVISOR: u32 = 4;
 
 /// The time without a request after which the cluster is idle.
 const IDLE_DELAY: Duration = Duration::from_millis(100);
@@ -39,13 +44,60 @@ const SEGMENT_COST_BYTES: u64 = 16 << 20;
 /// `checkpoint_interval_bytes` earlier, so it gets no additional checkpoint.
 const MIN_OP_COUNT_INTERVAL: Duration = Duration::from_secs(60);
 
+/// How soon the checkpoint that a replica writes is needed. Sizes are those of entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CheckpointDemand {
+    /// The size at which the next checkpoint is due.
+    pub interval_bytes: usize,
+    /// The size between the previous checkpoint and this one.
+    pub captured_bytes: usize,
+    /// The size after this one.
+    pub uncaptured_bytes: usize,
+    /// Whether this checkpoint or the next one is needed before the end of its interval, for example by an operator.
+    pub is_requested: bool,
+    /// Whether clients or a shutdown wait for it.
+    pub is_awaited: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Overrun {
+    started_at: Instant,
+    updated_at: Instant,
+    /// The share of `max_checkpoint_overrun_bytes` that time has not released yet.
+    withheld_share: f64,
+}
+
+impl Overrun {
+    /// Releases the withheld share at the rate at which it would last for `remaining_time` plus `lag_timeout`.
+    ///
+    /// Without an estimate, the checkpoint is assumed to need as long again as the entry has been overdue. Half of
+    /// the overrun is then admitted within `lag_timeout`, and the rest within 15 times that.
+    fn release_share(
+        &mut self,
+        now: Instant,
+        remaining_time: Option<Duration>,
+        lag_timeout: Duration,
+    ) {
+        let delay = self.updated_at - self.started_at;
+        let remaining_time = remaining_time.map_or(delay, |time| {
+            time.min(lag_timeout * MAX_OVERRUN_LAG_TIMEOUTS).max(delay / OVERDUE_TIME_DIVISOR)
+        });
+        let (horizon, step) = (remaining_time + lag_timeout, now - self.updated_at);
+        self.withheld_share *= horizon.div_duration_f64(horizon + step);
+        self.updated_at = now;
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct CheckpointSchedule {
     /// The last `Checkpoint` entry of this view, or 0.
     last_checkpoint_op: OpNumber,
     /// The size of the entries after the last `Checkpoint` entry of the log.
     uncaptured_bytes: usize,
-    overdue_since: Option<Instant>,
+    /// It exists while the entry is overdue.
+    overrun: Option<Overrun>,
+    /// Whether a checkpoint is due before the end of its interval, or is such a one and not finished.
+    has_early_checkpoint: bool,
     /// Whether an operator has asked for the entry.
     is_requested: bool,
     /// Whether a deletion of an earlier view awaits the entry. The operator's request ended with that view.
@@ -60,7 +112,8 @@ impl CheckpointSchedule {
     }
 
     pub(in crate::replica) fn record_checkpoint(&mut self, op: OpNumber) {
-        *self = Self { last_checkpoint_op: op, is_paused: self.is_paused, ..Self::default() };
+        let Self { is_paused, has_early_checkpoint, .. } = *self;
+        *self = Self { last_checkpoint_op: op, is_paused, has_early_checkpoint, ..Self::default() };
     }
 
     pub(in crate::replica) fn request_checkpoint(&mut self) {
@@ -87,9 +140,6 @@ impl StateManager {
     }
 
     /// Returns whether one more entry may be appended now. A refusal for lack of space never waits.
-    ///
-    /// The allowed overrun is a hyperbola in time: half of it is admitted within `lag_timeout_ms`, and
-    /// the rest within 15 times that.
     pub(in crate::replica) fn can_admit_entry(
         &self,
         context: &StepContext,
@@ -102,10 +152,8 @@ impl StateManager {
         let Some(overrun_bytes) = schedule.uncaptured_bytes.checked_sub(interval_bytes) else {
             return true;
         };
-        let delay =
-            schedule.overdue_since.map_or(Duration::ZERO, |since| context.get_now() - since);
         let share = UNDELAYED_OVERRUN_SHARE
-            + delay.div_duration_f64(delay + Duration::from_millis(context.config.lag_timeout_ms));
+            + schedule.overrun.map_or(0.0, |overrun| 1.0 - overrun.withheld_share);
         (overrun_bytes as f64) < share.min(1.0) * max_overrun_bytes as f64
             || self.disk_space.find_space_refusal() == Some(RejectionReason::DiskFull)
     }
@@ -188,7 +236,10 @@ impl StateManager {
             interval_bytes
         };
         let is_due = schedule.is_requested || schedule.uncaptured_bytes >= due_bytes;
-        if is_due && is_previous_captured && self.checkpoints.can_capture() {
+        let is_previous_finished = is_previous_captured && self.checkpoints.can_capture();
+        schedule.has_early_checkpoint = is_due && schedule.uncaptured_bytes < interval_bytes
+            || schedule.has_early_checkpoint && !is_previous_finished;
+        if is_due && is_previous_finished {
             return true;
         }
         if schedule.uncaptured_bytes >= interval_bytes + max_overrun_bytes {
@@ -196,9 +247,40 @@ impl StateManager {
             return true;
         }
         if schedule.uncaptured_bytes >= interval_bytes {
-            schedule.overdue_since.get_or_insert(context.get_now());
+            let now = context.get_now();
+            let overrun = Overrun { started_at: now, updated_at: now, withheld_share: 1.0 };
+            // A peer that has finished can take over at the limit, so the load need not adapt to this replica.
+            let remaining_time =
+                self.checkpoints.remaining_time.filter(|_| !has_peer_finished(context));
+            let lag_timeout = Duration::from_millis(context.config.lag_timeout_ms);
+            schedule.overrun.get_or_insert(overrun).release_share(now, remaining_time, lag_timeout);
         }
         false
+    }
+
+    /// See [`Replica::get_checkpoint_demand`](crate::Replica::get_checkpoint_demand).
+    pub(in crate::replica) fn get_checkpoint_demand(
+        &self,
+        context: &StepContext,
+    ) -> CheckpointDemand {
+        let mut heartbeats = context.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
+        CheckpointDemand {
+            interval_bytes: self.get_checkpoint_limits(context).0,
+            captured_bytes: self.apply_feed.get_captured_bytes(),
+            uncaptured_bytes: self.count_uncaptured_bytes(),
+            is_requested: has_early_checkpoint(context)
+                || heartbeats.any(|heartbeat| heartbeat.is_checkpoint_requested),
+            is_awaited: self.is_waiting_for_checkpoint(context)
+                || !self.disk_space.has_space()
+                || self.disk_space.find_space_refusal().is_some(),
+        }
+    }
+
+    pub(in crate::replica) fn set_checkpoint_remaining_time(
+        &mut self,
+        remaining_time: Option<Duration>,
+    ) {
+        self.checkpoints.remaining_time = remaining_time;
     }
 
     /// Returns whether applying or admission is delayed by this replica's previous checkpoint, or would
@@ -210,6 +292,17 @@ impl StateManager {
             || self.count_uncaptured_bytes() >= self.get_checkpoint_limits(context).0
                 && !self.checkpoints.can_capture()
     }
+}
+
+/// Returns the value for `Heartbeat::is_checkpoint_requested`.
+pub(super) fn has_early_checkpoint(context: &StepContext) -> bool {
+    matches!(context.consensus.get_phase(), Phase::Primary(primary) if primary.admission.checkpoint_schedule.has_early_checkpoint)
+}
+
+/// Returns whether a peer has saved a later checkpoint than this replica.
+fn has_peer_finished(context: &StepContext) -> bool {
+    let saved_op = context.consensus.get_log().get_checkpoint().head.op;
+    context.peers.iter_linked().any(|(_, heartbeat)| heartbeat.checkpoint.head.op > saved_op)
 }
 
 /// Returns whether the log of a peer is full although it has saved the latest checkpoint.

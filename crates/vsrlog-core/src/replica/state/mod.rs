@@ -165,6 +165,7 @@ impl StateManager {
             is_checkpoint_captured: self.checkpoints.captured
                 == Some(*context.consensus.get_log().get_checkpoint()),
             is_state_independent: self.determinism.is_independent(),
+            is_checkpoint_requested: checkpoint_schedule::has_early_checkpoint(context),
             has_preserved_log: self.required_log.has_preserved_log(),
             ..Heartbeat::default()
         }

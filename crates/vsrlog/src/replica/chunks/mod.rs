@@ -5,6 +5,7 @@
 //! paces a restore, and fails once it is cancelled. Each checkpoint job uses a [`JobStore`], which
 //! also paces writes and performs them in the background.
 
+mod checkpoint_pacer;
 mod job_store;
 mod pacer;
 mod read_back;

@@ -1,23 +1,21 @@
 //! Spaces bulk disk I/O evenly in time, so that a write of the log never queues behind a burst.
 //!
-//! The rate is a base rate plus a multiple of the log's rate: the faster the log grows, the sooner
-//! the next checkpoint is due. While the log's writes are slow, a [`Throttle`](super::Throttle) lowers every rate
-//! that is not urgent. `journal/checkpoint-pacing.md` has the measurements.
+//! The rate of a [`Pacer`] is a base rate plus a multiple of the log's rate, so that its work overtakes the log. While
+//! the log's writes are slow, a [`Throttle`](super::Throttle) lowers every rate that is not urgent. A checkpoint has a
+//! deadline instead (`checkpoint_pacer.rs`). `journal/checkpoint-pacing.md` has the measurements.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use vsrlog_core::{DiskStatus, ReplicaStatus, WaitReason};
+use vsrlog_core::{DiskStatus, ReplicaStatus};
 use vsrlog_format::types::{OpNumber, ReplicaSet};
 
+use super::checkpoint_pacer::CheckpointPlan;
 use crate::replica::lifecycle::Lifecycle;
 
 /// Lets a transfer or a read of the log overtake the log, at any load.
 const LOG_RATE_MULTIPLE: u64 = 2;
-/// Up to this rate of the log, a checkpoint adds that rate once. Above it, the multiple grows in proportion, because
-/// encoding takes a growing share of the interval, and leaves less of it for the writes.
-const FAST_LOG_BYTES_PER_S: u64 = 40 << 20;
 /// Multiplies the rate while clients may be waiting for the work.
 const URGENT_RATE_FACTOR: u64 = 4;
 /// Throttling leaves this rate, so that no request for a chunk times out.
@@ -37,7 +35,7 @@ pub(in crate::replica) struct DiskLoad {
     log_bytes_per_s: AtomicU64,
     /// The bits of an `f64`: the fraction by which bulk rates are lowered.
     rate_reduction: AtomicU64,
-    is_checkpoint_urgent: AtomicBool,
+    pub(in crate::replica) checkpoint_plan: CheckpointPlan,
     is_scan_awaited: AtomicBool,
     synced_commit: AtomicU64,
     last_required_op: AtomicU64,
@@ -117,8 +115,12 @@ impl DiskLoad {
 
     fn get_bulk_share(&self) -> f64 {
         let reduction = f64::from_bits(self.rate_reduction.load(Ordering::Relaxed));
-        let log_rate = self.log_bytes_per_s.load(Ordering::Relaxed);
-        if log_rate < MIN_PROTECTED_LOG_BYTES_PER_S { 1.0 } else { 1.0 - reduction }
+        if self.is_log_idle() { 1.0 } else { 1.0 - reduction }
+    }
+
+    /// Returns whether the log has too few writes for bulk I/O to yield to them.
+    pub(super) fn is_log_idle(&self) -> bool {
+        self.log_bytes_per_s.load(Ordering::Relaxed) < MIN_PROTECTED_LOG_BYTES_PER_S
     }
 
     /// Lets the start of a load take effect before the end of its first window.
@@ -139,9 +141,6 @@ impl DiskLoad {
 
     pub(in crate::replica) fn record_status(&self, status: &ReplicaStatus) {
         self.synced_commit.store(status.commit.min(status.synced_op).0, Ordering::Relaxed);
-        let is_urgent = status.is_waiting_for_checkpoint
-            || matches!(status.wait_reason, Some(WaitReason::LogSpace | WaitReason::DiskFull));
-        self.is_checkpoint_urgent.store(is_urgent, Ordering::Relaxed);
     }
 }
 
@@ -172,25 +171,53 @@ impl RateMeter {
     }
 }
 
-/// Schedules one sequence of disk operations.
+/// Returns what an operation on `bytes` costs the disk, in bytes of a large one.
+pub(super) fn compute_cost_bytes(bytes: usize) -> usize {
+    bytes.max(MIN_COST_BYTES)
+}
+
+/// The start times of one sequence of disk operations.
+pub(super) struct OperationSchedule {
+    next_start: Instant,
+}
+
+impl OperationSchedule {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { next_start: now }
+    }
+
+    /// Returns the delay from `now` until the operation starts. `bytes_per_s` is positive.
+    pub(super) fn schedule_operation(
+        &mut self,
+        bytes: usize,
+        bytes_per_s: f64,
+        now: Instant,
+    ) -> Duration {
+        let start = self.next_start.max(now.checked_sub(MAX_CREDIT).unwrap_or(now));
+        self.next_start =
+            start + Duration::from_secs_f64(compute_cost_bytes(bytes) as f64 / bytes_per_s);
+        start.saturating_duration_since(now)
+    }
+}
+
+/// Paces work that has no deadline.
 pub(in crate::replica) struct Pacer {
     base_bytes_per_s: u64,
-    /// Maps the log's rate to the rate that is added to `base_bytes_per_s`.
-    compute_added_rate: fn(u64) -> u64,
+    /// The multiple of the log's rate that is added to `base_bytes_per_s`.
+    log_rate_multiple: u64,
     is_urgent: fn(&DiskLoad) -> bool,
     load: Arc<DiskLoad>,
-    next_start: Instant,
+    schedule: OperationSchedule,
 }
 
 impl Pacer {
     pub(in crate::replica) fn new(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
-        let (base_bytes_per_s, next_start) = (base_mib_s << 20, Instant::now());
         Self {
-            base_bytes_per_s,
-            compute_added_rate: |log_rate| LOG_RATE_MULTIPLE * log_rate,
+            base_bytes_per_s: base_mib_s << 20,
+            log_rate_multiple: LOG_RATE_MULTIPLE,
             is_urgent: |_| false,
             load: Arc::clone(load),
-            next_start,
+            schedule: OperationSchedule::new(Instant::now()),
         }
     }
 
@@ -202,18 +229,7 @@ impl Pacer {
     /// Creates the pacer of a restore or a replay. It does not add the log's rate, which is highest while a replica
     /// catches up.
     pub(in crate::replica) fn for_restore(mib_s: u64, load: &Arc<DiskLoad>) -> Self {
-        Self { compute_added_rate: |_| 0, ..Self::new(mib_s, load) }
-    }
-
-    /// Creates the pacer of a checkpoint, which accelerates while the checkpoint is urgent.
-    pub(super) fn for_checkpoint(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
-        Self {
-            compute_added_rate: |log_rate| {
-                log_rate.max(log_rate.saturating_pow(2) / FAST_LOG_BYTES_PER_S)
-            },
-            is_urgent: |load| load.is_checkpoint_urgent.load(Ordering::Relaxed),
-            ..Self::new(base_mib_s, load)
-        }
+        Self { log_rate_multiple: 0, ..Self::new(mib_s, load) }
     }
 
     /// Creates the pacer of log reads, which accelerates while the log is idle: there are no writes
@@ -241,7 +257,7 @@ impl Pacer {
     /// Returns the current rate in bytes per second.
     fn compute_rate(&self) -> u64 {
         let log_rate = self.load.log_bytes_per_s.load(Ordering::Relaxed);
-        let full_rate = self.base_bytes_per_s + (self.compute_added_rate)(log_rate);
+        let full_rate = self.base_bytes_per_s + self.log_rate_multiple * log_rate;
         if (self.is_urgent)(&self.load) {
             return full_rate * URGENT_RATE_FACTOR;
         }
@@ -251,10 +267,7 @@ impl Pacer {
 
     /// Returns the delay from `now` until the operation starts.
     pub(super) fn schedule_operation(&mut self, bytes: usize, now: Instant) -> Duration {
-        let start = self.next_start.max(now.checked_sub(MAX_CREDIT).unwrap_or(now));
-        let cost_s = bytes.max(MIN_COST_BYTES) as f64 / self.compute_rate() as f64;
-        self.next_start = start + Duration::from_secs_f64(cost_s);
-        start.saturating_duration_since(now)
+        self.schedule.schedule_operation(bytes, self.compute_rate() as f64, now)
     }
 }
 
@@ -270,7 +283,7 @@ mod tests {
     #[test]
     fn rate_follows_the_log_and_idle_time_is_not_saved() {
         let load = Arc::new(DiskLoad::default());
-        let mut pacer = Pacer::for_checkpoint(64, &load);
+        let mut pacer = Pacer::for_log_scan(64, &load);
         let start = Instant::now();
         let mut assert_delay = |start_s, expected_ms| {
             let delay = schedule_burst(&mut pacer, start + Duration::from_secs(start_s));
@@ -278,10 +291,10 @@ mod tests {
         };
         assert_delay(10, 1000.0);
         load.set_log_rate(16 << 20);
-        assert_delay(20, 800.0);
+        assert_delay(20, 667.0);
         load.set_log_rate(80 << 20);
         assert_delay(30, 286.0);
-        load.is_checkpoint_urgent.store(true, Ordering::Relaxed);
+        load.mark_scan_awaited();
         assert_delay(40, 71.0);
     }
 
@@ -299,22 +312,19 @@ mod tests {
     #[test]
     fn throttling_spares_urgent_work_and_lets_all_work_overtake_the_log() {
         let load = Arc::new(DiskLoad::default());
-        let pacers = [
-            Pacer::for_checkpoint(32, &load),
-            Pacer::for_restore(1024, &load),
-            Pacer::new(8, &load),
-        ];
+        let pacers =
+            [Pacer::for_log_scan(32, &load), Pacer::for_restore(1024, &load), Pacer::new(8, &load)];
         let compute_rates = |log_mib_s: u64| {
             load.set_log_rate(log_mib_s << 20);
             pacers.each_ref().map(|pacer| pacer.compute_rate() >> 20)
         };
-        assert_eq!(compute_rates(4), [36, 1024, 16]);
+        assert_eq!(compute_rates(4), [40, 1024, 16]);
         load.set_bulk_share(0.125);
         assert_eq!(compute_rates(0), [32, 1024, 8]);
         assert_eq!(compute_rates(4), [16, 128, 16]);
         assert_eq!(compute_rates(100), [200, 200, 200]);
-        load.is_checkpoint_urgent.store(true, Ordering::Relaxed);
-        assert_eq!(compute_rates(4), [144, 128, 16]);
+        load.mark_scan_awaited();
+        assert_eq!(compute_rates(4), [160, 128, 16]);
     }
 
     #[test]

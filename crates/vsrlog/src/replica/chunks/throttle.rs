@@ -1,4 +1,4 @@
-//! Derives from the latency of the log's writes which share of its rate all bulk I/O of a replica gets.
+//! Derives from the latency of the log's writes which share of its rate each [`Pacer`](super::Pacer) of a replica gets.
 //!
 //! The capacity of a disk varies, and other processes may use it, so no fixed rate keeps its queue short.
 //! `journal/checkpoint-pacing.md` has the measurements.
