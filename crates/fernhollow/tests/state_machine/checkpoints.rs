@@ -186,10 +186,19 @@ fn replicas_agree_on_a_large_state() {
 /// replays the log of another. The first hash is that of release 0.1.0.
 #[test]
 fn checkpoint_has_the_bytes_of_each_format() {
-    assert_eq!([1, 2].map(compute_fixed_root), ["24adf6711cd213b3", "58cefb1972450de1"]);
+    let roots = [1, 2].map(|format| compute_fixed_root(format, 8, &[MAX_BATCH_SIZE]));
+    assert_eq!(roots, ["24adf6711cd213b3", "58cefb1972450de1"]);
 }
 
-fn compute_fixed_root(format: u32) -> String {
+/// The hash is that of an encoder that passes over the records on one thread.
+#[test]
+fn checkpoint_that_several_threads_encode_has_the_same_bytes() {
+    let batch_sizes = [MAX_BATCH_SIZE, 2_999, 4_096, 7, 1_500, MAX_BATCH_SIZE, 100];
+    assert_eq!(compute_fixed_root(6, 40, &batch_sizes), "bcb365be18941c88");
+}
+
+/// Each round has 5,000 transfers, in batches of the next of `batch_sizes`.
+fn compute_fixed_root(format: u32, rounds_per_checkpoint: u64, batch_sizes: &[usize]) -> String {
     let mut counter = 0_u128;
     // The output of `SmallRng` may change between versions and platforms.
     let mut sample_bits = || {
@@ -216,8 +225,11 @@ fn compute_fixed_root(format: u32) -> String {
                 ..build_transfer(ledger.now_ms - index % time_span_ms, suffix)
             }
         };
-        ledger.create_transfers(&(0..5_000).map(build_item).collect::<Vec<_>>());
-        if round % 8 == 7 {
+        let transfers = Vec::from_iter((0..5_000).map(build_item));
+        for batch in transfers.chunks(batch_sizes[round as usize % batch_sizes.len()]) {
+            ledger.create_transfers(batch);
+        }
+        if (round + 1).is_multiple_of(rounds_per_checkpoint) {
             root = ledger.take_checkpoint();
         }
     }

@@ -11,7 +11,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::packing::Layout;
 use super::runs::{ChunkKind, Group, select_first_merged_run};
-use super::{MAX_ENCODER_COUNT, build_format_error};
+use super::{MAX_ENCODER_COUNT, PostingSource, build_format_error, group_postings};
 use crate::ledger::history::RecordRange;
 use crate::table::{Column, prefetch, run_pipeline};
 
@@ -112,13 +112,15 @@ impl TotalWriter {
         keep_run: impl Fn(&mut CheckpointWriter<'_>, usize, &[u8]) -> Result<(), CheckpointError>,
     ) -> Result<(), CheckpointError> {
         let previous = writer.get_previous();
-        let group_ends = self.group_postings(records, account_count.div_ceil(GROUP_ACCOUNTS));
-        let (mut groups, mut start) = (Vec::new(), 0);
-        for (index, end) in group_ends.into_iter().enumerate() {
-            let postings = &self.postings[std::mem::replace(&mut start, end)..end];
+        let (group_count, mut groups) = (account_count.div_ceil(GROUP_ACCOUNTS), Vec::new());
+        self.postings.clear_rows();
+        let group_postings = group_postings(&TotalPostings, records, group_count, |count| {
+            self.postings.append_rows(count)
+        });
+        for (index, postings) in group_postings.into_iter().enumerate() {
             let is_whole = whole_groups.contains(&index);
             if !postings.is_empty() || is_whole {
-                groups.push((index, is_whole, postings));
+                groups.push((index, is_whole, &*postings));
             }
         }
         let encode_group = |increments: &mut Increments, task_index: usize| {
@@ -159,40 +161,31 @@ impl TotalWriter {
             if is_whole { keep_run(writer, index, &bytes) } else { Ok(()) }
         })
     }
-
-    /// Fills `postings` by a counting sort, and returns the end of each group in it.
-    fn group_postings(&mut self, records: &[RecordRange], group_count: usize) -> Vec<usize> {
-        let mut offsets = vec![0; group_count];
-        visit_postings(records, |group_index, _| offsets[group_index] += 1);
-        let mut posting_count = 0;
-        for offset in &mut offsets {
-            posting_count += std::mem::replace(offset, posting_count);
-        }
-        self.postings.clear_rows();
-        let postings = self.postings.append_rows(posting_count);
-        visit_postings(records, |group_index, posting| {
-            let offset = offsets[group_index];
-            postings[offset] = posting;
-            // There are more groups than the processor has prefetch streams.
-            prefetch(postings.as_ptr().wrapping_add(offset + PREFETCH_DISTANCE));
-            offsets[group_index] += 1;
-        });
-        offsets
-    }
 }
 
-/// Calls `visit` with the group index and each posting of each side of each successful transfer.
-#[inline(always)]
-fn visit_postings(records: &[RecordRange], mut visit: impl FnMut(usize, Posting)) {
-    for range in records {
-        for record in range.iter_records() {
-            if record.has_posted() {
-                for (side, row) in (0..2).zip(record.rows) {
-                    let number = row % GROUP_ACCOUNTS as u32 * 2 + side;
-                    let group_index = row as usize / GROUP_ACCOUNTS;
-                    Posting::split_amount(number, record.amount, |posting| {
-                        visit(group_index, posting)
-                    });
+/// The postings of each side of each successful transfer.
+struct TotalPostings;
+
+impl PostingSource for TotalPostings {
+    type Posting = Posting;
+
+    #[inline(always)]
+    fn visit_postings(
+        &self,
+        ranges: &[RecordRange],
+        _: usize,
+        mut visit: impl FnMut(usize, Posting),
+    ) {
+        for range in ranges {
+            for record in range.iter_records() {
+                if record.has_posted() {
+                    for (side, row) in (0..2).zip(record.rows) {
+                        let number = row % GROUP_ACCOUNTS as u32 * 2 + side;
+                        let group_index = row as usize / GROUP_ACCOUNTS;
+                        Posting::split_amount(number, record.amount, |posting| {
+                            visit(group_index, posting)
+                        });
+                    }
                 }
             }
         }

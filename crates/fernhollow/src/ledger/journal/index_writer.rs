@@ -5,15 +5,16 @@
 //! Each [`HashWidth`] has its own tiers.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use vsrlog::{CheckpointError, CheckpointWriter};
 
 use super::hash_width::{HashWidth, WidthSelector};
 use super::index_chunks::{Entry, Tier, encode_chunk, visit_entries};
-use crate::ledger::checkpoint::{KeySorter, select_first_merged_run};
+use crate::ledger::checkpoint::{KeySorter, MAX_ENCODER_COUNT, select_first_merged_run};
 use crate::ledger::history::{PERIOD_MS, Span, count_span_records, split_spans};
 use crate::ledger::id_filter::FilterBuilder;
+use crate::table::run_pipeline;
 
 /// A period with fewer new records shares a run with its neighbors.
 const MIN_DENSE_RECORD_COUNT: usize = 4_096;
@@ -27,6 +28,10 @@ const MAX_MERGE_SIZE: usize = 16 << 20;
 /// A run with this many entries is not merged again.
 const SETTLED_ENTRY_COUNT: usize = 1 << 20;
 const MAX_PREFETCHED_SPAN_COUNT: usize = 2_048;
+/// One thread sorts about this many records at a time.
+const TASK_RECORD_COUNT: usize = 1 << 14;
+/// Tasks with more records are sorted one after another, which bounds the memory of their keys.
+const MAX_CONCURRENT_TASK_RECORD_COUNT: usize = 1 << 16;
 /// The bits of a sort key below its hash.
 const HASH_SHIFT: u32 = u64::BITS + u8::BITS;
 
@@ -45,9 +50,6 @@ pub(super) struct IndexWriter<'a> {
     /// The number of each run that this checkpoint writes.
     run: u64,
     stamps: MinStamps,
-    /// For each record of one millisecond: its hash, its op and its page.
-    sort_keys: Vec<u128>,
-    sorter: KeySorter,
     entries: Vec<Entry>,
     bytes: Vec<u8>,
 }
@@ -69,6 +71,72 @@ fn convert_to_entries(
     })
 }
 
+/// Sorts the records of one millisecond after another.
+#[derive(Default)]
+struct RecordSorter {
+    /// For each record: its hash, its op and its page.
+    keys: Vec<u128>,
+    sorter: KeySorter,
+}
+
+impl RecordSorter {
+    /// Fills `keys` with the records of `spans`, which have one id time.
+    fn sort_records(&mut self, width: HashWidth, spans: &[Span<'_>], page_indexes: &[u8]) {
+        self.keys.clear();
+        self.keys.reserve(count_span_records(spans));
+        // Scattered ids have a span and a cache miss each.
+        spans.iter().take(MAX_PREFETCHED_SPAN_COUNT).for_each(Span::prefetch_record);
+        for Span { page, indexes, offset, .. } in spans {
+            let page_indexes = &page_indexes[*offset as usize..][..indexes.len()];
+            let records = page.iter_records(indexes.start.into()..indexes.end.into());
+            self.keys.extend(records.zip(page_indexes).map(|(record, &page_index)| {
+                u128::from(width.compute_hash(record.id)) << HASH_SHIFT
+                    | u128::from(record.op) << u8::BITS
+                    | u128::from(page_index)
+            }));
+        }
+        self.sorter.sort_keys(&mut self.keys);
+    }
+}
+
+/// Passes each id time of `parts` and the sorted keys of its records to `consume`, in order. Each of `parts` has one id
+/// time, and they are ordered by it.
+fn visit_sorted_keys(
+    width: HashWidth,
+    parts: &[Span<'_>],
+    page_indexes: &[u8],
+    mut consume: impl FnMut(u64, &[u128]) -> Result<(), CheckpointError>,
+) -> Result<(), CheckpointError> {
+    let mut tasks = Vec::<(Range<usize>, usize)>::new();
+    for spans in split_times(parts) {
+        let (start, count) = (tasks.last().map_or(0, |task| task.0.end), count_span_records(spans));
+        match tasks.last_mut().filter(|task| task.1 + count <= TASK_RECORD_COUNT) {
+            Some(task) => *task = (task.0.start..start + spans.len(), task.1 + count),
+            None => tasks.push((start..start + spans.len(), count)),
+        }
+    }
+    let sort_task = |sorter: &mut RecordSorter, index: usize| {
+        let (mut keys, mut times) = (Vec::new(), Vec::new());
+        for spans in split_times(&parts[tasks[index].0.clone()]) {
+            sorter.sort_records(width, spans, page_indexes);
+            times.push((spans[0].id_time_ms, keys.len()..keys.len() + sorter.keys.len()));
+            if sorter.keys.len() == tasks[index].1 {
+                keys = std::mem::take(&mut sorter.keys);
+            } else {
+                keys.reserve(tasks[index].1 - keys.len());
+                keys.extend_from_slice(&sorter.keys);
+            }
+        }
+        Ok((keys, times))
+    };
+    let has_large_task = tasks.iter().any(|task| task.1 > MAX_CONCURRENT_TASK_RECORD_COUNT);
+    let sorters = &mut <[RecordSorter; MAX_ENCODER_COUNT]>::default();
+    let sorters = if has_large_task { &mut sorters[..1] } else { sorters };
+    run_pipeline(tasks.len(), sorters, sort_task, |(keys, times)| {
+        times.into_iter().try_for_each(|(id_time_ms, indexes)| consume(id_time_ms, &keys[indexes]))
+    })
+}
+
 /// The run that is being written.
 struct RunCursor {
     tier: Tier,
@@ -83,8 +151,7 @@ impl<'a> IndexWriter<'a> {
         run: u64,
         stamps: MinStamps,
     ) -> Self {
-        let (sort_keys, sorter, entries, bytes) = Default::default();
-        Self { page_indexes, filter, run, stamps, sort_keys, sorter, entries, bytes }
+        Self { page_indexes, filter, run, stamps, entries: Vec::new(), bytes: Vec::new() }
     }
 
     /// Indexes `spans`, which are ordered by period, and moves the open groups below `window_start_ms` to the history.
@@ -132,24 +199,9 @@ impl<'a> IndexWriter<'a> {
         Ok(wide_times_ms)
     }
 
-    /// Fills `sort_keys` with the records of `spans`, which have one id time, and adds them to the filter.
-    fn sort_records(&mut self, width: HashWidth, spans: &[Span<'_>]) {
-        self.sort_keys.clear();
-        self.sort_keys.reserve(count_span_records(spans));
-        // Scattered ids have a span and a cache miss each.
-        spans.iter().take(MAX_PREFETCHED_SPAN_COUNT).for_each(Span::prefetch_record);
-        for Span { page, indexes, offset, .. } in spans {
-            let page_indexes = &self.page_indexes[*offset as usize..][..indexes.len()];
-            let records = page.iter_records(indexes.start.into()..indexes.end.into());
-            self.sort_keys.extend(records.zip(page_indexes).map(|(record, &page_index)| {
-                u128::from(width.compute_hash(record.id)) << HASH_SHIFT
-                    | u128::from(record.op) << u8::BITS
-                    | u128::from(page_index)
-            }));
-        }
-        self.sorter.sort_keys(&mut self.sort_keys);
-        let hashes = self.sort_keys.iter().map(|key| (key >> HASH_SHIFT) as u64);
-        self.filter.add_hashes(width, spans[0].id_time_ms, hashes);
+    fn add_to_filter(&mut self, width: HashWidth, id_time_ms: u64, sort_keys: &[u128]) {
+        let hashes = sort_keys.iter().map(|key| (key >> HASH_SHIFT) as u64);
+        self.filter.add_hashes(width, id_time_ms, hashes);
     }
 
     /// Appends the entries of `parts`, which have one id time each and are ordered by it, to a run. It writes each
@@ -161,19 +213,19 @@ impl<'a> IndexWriter<'a> {
         parts: &[Span<'_>],
     ) -> Result<(), CheckpointError> {
         let (tier, capacity) = (cursor.tier, cursor.tier.get_chunk_capacity());
-        for spans in split_times(parts) {
-            self.sort_records(tier.width, spans);
-            let mut start = 0;
-            while start < self.sort_keys.len() {
-                let end = self.sort_keys.len().min(start + capacity - self.entries.len());
-                let keys = &self.sort_keys[std::mem::replace(&mut start, end)..end];
-                self.entries.extend(convert_to_entries(tier, spans[0].id_time_ms, keys));
+        visit_sorted_keys(tier.width, parts, self.page_indexes, |id_time_ms, mut sort_keys| {
+            self.add_to_filter(tier.width, id_time_ms, sort_keys);
+            while !sort_keys.is_empty() {
+                let keys;
+                (keys, sort_keys) =
+                    sort_keys.split_at(sort_keys.len().min(capacity - self.entries.len()));
+                self.entries.extend(convert_to_entries(tier, id_time_ms, keys));
                 if self.entries.len() == capacity {
                     self.write_chunks(writer, cursor, capacity)?;
                 }
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     fn write_open_run(
@@ -216,11 +268,11 @@ impl<'a> IndexWriter<'a> {
         }
         for spans in period_spans {
             split_spans(spans, &mut parts);
-            for spans in split_times(&parts) {
-                self.sort_records(width, spans);
-                let id_time_ms = spans[0].id_time_ms;
-                self.entries.extend(convert_to_entries(open_tier, id_time_ms, &self.sort_keys));
-            }
+            visit_sorted_keys(width, &parts, self.page_indexes, |id_time_ms, sort_keys| {
+                self.add_to_filter(width, id_time_ms, sort_keys);
+                self.entries.extend(convert_to_entries(open_tier, id_time_ms, sort_keys));
+                Ok(())
+            })?;
         }
         // The stable sort merges sorted sequences instead of sorting them again.
         self.entries.sort_by_key(|&[fingerprint, ..]| fingerprint);
