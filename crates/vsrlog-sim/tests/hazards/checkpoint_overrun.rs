@@ -5,6 +5,7 @@ use std::time::Duration;
 use vsrlog_core::{ProtocolConfig, TraceEvent};
 use vsrlog_format::entry::{ENTRY_HEADER_SIZE, EntryKind};
 use vsrlog_format::memory::{MemoryBudget, UNSAVED_BYTES_PER_ENTRY_BYTE};
+use vsrlog_format::operator::OperatorCommand;
 use vsrlog_format::types::View;
 use vsrlog_sim::{A, B, ClientId, Cluster, MIN_PAYLOAD_SIZE, Stage};
 
@@ -51,12 +52,73 @@ fn overdue_checkpoint_slows_admission_without_a_gap() {
 }
 
 #[test]
+fn overrun_is_spread_over_the_time_that_the_checkpoint_needs() {
+    let (mut cluster, client) = start_with_overrun_limit();
+    ALL.into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+    cluster.commit_requests(client, 2 * INTERVAL_ENTRY_COUNT + OVERRUN_ENTRY_COUNT / 16);
+
+    // Without the estimates, the first second would take over 140 entries, and the sixth fewer than 3.
+    for second in 0..6 {
+        let first_op = cluster.get_status(A).commit;
+        for tenth in 0..10 {
+            let remaining_time = Duration::from_millis(6_000 - 1_000 * second - 100 * tenth);
+            cluster.set_checkpoint_remaining_time(A, remaining_time);
+            let (start, end) = (cluster.get_time(), cluster.get_time() + Duration::from_millis(85));
+            assert!(run_load(&mut cluster, client, end - start) < Duration::from_millis(100));
+        }
+        let entry_count = cluster.get_status(A).commit.count_since(first_op);
+        assert!((15..40).contains(&entry_count), "{entry_count} entries in second {second}");
+    }
+    assert!(count_longest_interval(&cluster) > INTERVAL_ENTRY_COUNT + OVERRUN_ENTRY_COUNT * 7 / 8);
+    assert_eq!(cluster.count_event(TraceEvent::ReachedCheckpointOverrun), 0);
+}
+
+#[test]
+fn every_replica_learns_that_its_checkpoint_is_requested_or_awaited() {
+    let (mut cluster, client) = start_with_overrun_limit();
+    let assert_demands = |cluster: &mut Cluster, is_requested, is_awaited| {
+        cluster.run_for_timeouts(2);
+        for demand in ALL.map(|replica| cluster.get_checkpoint_demand(replica)) {
+            assert_eq!((demand.is_requested, demand.is_awaited), (is_requested, is_awaited));
+        }
+    };
+    let set_stalled = |cluster: &mut Cluster, is_stalled| {
+        let set_stage = if is_stalled { Cluster::stall_stage } else { Cluster::resume_stage };
+        ALL.into_iter().for_each(|replica| set_stage(cluster, replica, Stage::Checkpoint));
+    };
+    set_stalled(&mut cluster, true);
+    cluster.commit_requests(client, INTERVAL_ENTRY_COUNT * 3 / 2);
+    assert_demands(&mut cluster, false, false);
+    let demand = cluster.get_checkpoint_demand(B);
+    assert!(demand.captured_bytes >= demand.interval_bytes);
+    assert!((45..60).contains(&(100 * demand.uncaptured_bytes / demand.interval_bytes)));
+
+    // The first request concerns the running checkpoint, and the second only its own.
+    for _ in 0..2 {
+        set_stalled(&mut cluster, true);
+        cluster.commit_request(client);
+        cluster.send_operator_command(client, A, &OperatorCommand::TakeCheckpoint);
+        assert_demands(&mut cluster, true, false);
+        set_stalled(&mut cluster, false);
+        assert_demands(&mut cluster, false, false);
+    }
+
+    set_stalled(&mut cluster, true);
+    cluster.commit_requests(client, 2 * INTERVAL_ENTRY_COUNT + 5);
+    assert_demands(&mut cluster, false, true);
+}
+
+#[test]
 fn primary_whose_checkpoint_does_not_finish_is_replaced_at_the_overrun_limit() {
     let (mut cluster, client) = start_with_overrun_limit();
     cluster.stall_stage(A, Stage::Checkpoint);
+    // Its peers have finished, so this must not slow the way to the limit.
+    cluster.set_checkpoint_remaining_time(A, Duration::from_secs(3_600));
+    let start = cluster.get_time();
 
     cluster.commit_requests(client, 3 * INTERVAL_ENTRY_COUNT + OVERRUN_ENTRY_COUNT);
 
+    assert!(cluster.get_time() - start < Duration::from_secs(10));
     assert_eq!(cluster.count_event(TraceEvent::ReachedCheckpointOverrun), 1);
     assert_eq!(count_longest_interval(&cluster), INTERVAL_ENTRY_COUNT + OVERRUN_ENTRY_COUNT);
     assert_ne!(cluster.wait_for_primary_after(View(1)), A);
