@@ -207,6 +207,22 @@ fn answers_survive_a_failover_under_packet_loss() {
 }
 
 #[test]
+fn answers_survive_the_death_of_an_entry_point() {
+    let report = run_scaled_scenario("dead_entry_point", 4, 1);
+    assert!(report["faults"][0]["longest_wait_ms"].as_f64() > Some(0.0), "{report}");
+}
+
+#[test]
+fn answers_survive_a_failover_with_slow_disks() {
+    assert!(get_count(&run_scaled_scenario("failover_slow_disks", 5, 2), "/view_changes") > 0);
+}
+
+#[test]
+fn answers_survive_retries_of_old_ids() {
+    run_with_arguments("old_retries", 5, 0, &["--cluster=checkpoint_interval_mib=1"]);
+}
+
+#[test]
 fn answers_survive_the_loss_of_a_zone() {
     let report = run_scaled_scenario("zone_loss", 5, 1);
     assert_eq!(report["faults"][0]["replicas"].as_array().unwrap().len(), 2);

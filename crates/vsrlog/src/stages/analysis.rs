@@ -257,7 +257,11 @@ impl StageSamples {
         let events_by_request = self.merge_events(&mut report);
         let mut requests = Vec::new();
         for trace in events_by_request.values().map(|events| Trace(events)) {
-            let Some((_, op, _)) = CriticalPath::find_ordering(trace) else { continue };
+            let Some((_, op, _)) = CriticalPath::find_ordering(trace) else {
+                let reply = trace.find_event(|event| event.stage == Stage::Replied);
+                report.incomplete_request_count += usize::from(reply.is_some());
+                continue;
+            };
             let client_times = find_client_times.and_then(|find_times| find_times(op));
             if client_times.is_some() || find_client_times.is_none() {
                 let path = CriticalPath::find(trace, client_times);

@@ -112,12 +112,14 @@ fn tail_is_attributed_to_its_segment_and_replica_by_request_and_by_size() {
 
 #[test]
 fn request_without_a_timestamp_is_counted_as_incomplete() {
-    let mut fixture = Fixture::new();
-    fixture.add_request(1, 100, 6);
-    fixture.get_records(2).clear();
-    let report = fixture.samples.create_report(None);
-    assert_eq!((report.request_count, report.incomplete_request_count), (0, 1));
-    assert!(report.to_string().contains("0 complete, 1 incomplete"), "{report}");
+    for lost_replica in 0..3 {
+        let mut fixture = Fixture::new();
+        fixture.add_request(1, 100, 6);
+        fixture.get_records(lost_replica).clear();
+        let report = fixture.samples.create_report(None);
+        assert_eq!((report.request_count, report.incomplete_request_count), (0, 1));
+        assert!(report.to_string().contains("0 complete, 1 incomplete"), "{report}");
+    }
 }
 
 #[test]
