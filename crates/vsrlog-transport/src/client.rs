@@ -266,6 +266,7 @@ impl ClientTransport {
         };
         let ClientTransportConfig { cluster_id, credentials, .. } = config;
         let owner = Arc::new(LinkOwner {
+            groups: None,
             uplink: Default::default(),
             awaits_first_view: Arc::default(),
             replica_keys: Arc::default(),

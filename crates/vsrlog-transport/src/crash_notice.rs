@@ -9,7 +9,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use vsrlog_format::types::BootId;
 
 /// The second byte is the route of a client driver, which no large message between replicas delays.
-const PREFIX: &[u8; 16] = b"\x00\x10vsrlog crashed";
+const PREFIX: &[u8; 16] = b"\x00\x40vsrlog crashed";
 /// Anybody can send a notice for an unknown boot, so a driver accepts at most this many in each [`LIMIT_PERIOD`].
 const MAX_NOTICE_COUNT: u32 = 64;
 const LIMIT_PERIOD: Duration = Duration::from_millis(10);

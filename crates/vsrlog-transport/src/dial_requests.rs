@@ -71,6 +71,10 @@ impl DialRequests {
         }
     }
 
+    pub(crate) fn is_connected(&self, replica: ReplicaId) -> bool {
+        self.0.get(replica.to_index()).is_some_and(|peer| peer.is_connected)
+    }
+
     pub(crate) fn record_request(
         &mut self,
         now: Instant,

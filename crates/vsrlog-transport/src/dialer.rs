@@ -292,6 +292,7 @@ mod tests {
     fn client_probes_often_only_after_activity() {
         let authority = CertificateAuthority::generate().unwrap();
         let owner = Arc::new(LinkOwner {
+            groups: None,
             uplink: Default::default(),
             awaits_first_view: Arc::default(),
             replica_keys: Arc::default(),

@@ -22,6 +22,8 @@ pub enum TransportError {
     WrongCertificate { expected: String, actual: Identity },
     #[error("invalid transport configuration: {0}")]
     InvalidConfig(String),
+    #[error("group {0} already runs on this node")]
+    DuplicateGroup(ClusterId),
     #[error("a client must be created inside a tokio runtime")]
     NoRuntime,
 }
@@ -50,6 +52,10 @@ pub enum ConnectionError {
          usable by the previous binary; stop all replicas, and start them with the new binary"
     )]
     NotConverted,
+    #[error(
+        "the node does not run the group; it is unknown there, has stopped, or has not started yet"
+    )]
+    UnknownGroup,
     #[error("{actual} listens at {address}, expected replica {expected}")]
     WrongReplica { address: SocketAddr, expected: ReplicaId, actual: Identity },
     #[error("the peer runs {actual}, and this replica runs {expected}")]
@@ -114,7 +120,7 @@ impl ConnectionError {
 
     /// Returns whether the replica's process runs, and starts by itself once its cluster allows that.
     pub fn is_waiting_to_start(&self) -> bool {
-        matches!(self, Self::NotFormed | Self::NotConverted)
+        matches!(self, Self::UnknownGroup | Self::NotFormed | Self::NotConverted)
     }
 
     /// Returns whether the error persists until a configuration or a certificate is changed.

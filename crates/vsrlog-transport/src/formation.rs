@@ -213,6 +213,7 @@ async fn dial_replica(
 fn create_owner(credentials: &Credentials) -> LinkOwner {
     let (cluster_id, credentials) = (ClusterId::UNASSIGNED, credentials.clone());
     LinkOwner {
+        groups: None,
         cluster_id,
         process: None,
         awaits_first_view: Arc::default(),

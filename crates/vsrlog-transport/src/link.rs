@@ -17,6 +17,7 @@ use crate::certificates::{Credentials, Identity};
 use crate::congestion::Uplink;
 use crate::connection::MessageBatch;
 use crate::error::{ConnectionError, TransportError};
+use crate::group::GroupTable;
 use crate::revocation::ReplicaKeys;
 
 /// Identifies a link within its driver.
@@ -98,6 +99,9 @@ impl EncodedAddress {
 /// The local end of links.
 pub(crate) struct LinkOwner {
     pub(crate) cluster_id: ClusterId,
+    /// Present for a node with many groups. Messages between nodes may then name any group, and each connection of a
+    /// client passes to the owner of the group in its hello.
+    pub(crate) groups: Option<Arc<GroupTable>>,
     /// Absent for a client.
     pub(crate) process: Option<ReplicaProcess>,
     /// Whether this is a replica that has not seen its cluster start a view. Only an acceptor reports it.

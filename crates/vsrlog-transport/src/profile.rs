@@ -22,6 +22,9 @@ pub(crate) const STREAM_WINDOW_BYTES: usize = 4 * MIB;
 const CLIENT_WINDOW_SCALE_BYTES: usize = 256 * MIB;
 pub(crate) const MIN_CLIENT_WINDOW_BYTES: usize = 32 * KIB;
 
+/// Holds the heartbeats of one turn of receiving, which may all be of different groups.
+const HEARTBEAT_INBOUND_BYTES: usize = MIB;
+
 /// On a client connection an ACK waits this long for a reply or a request to carry it, unless more
 /// than [`MAX_UNACKNOWLEDGED_PACKET_COUNT`] packets or a gap make it due at once.
 const MAX_ACK_DELAY: Duration = Duration::from_millis(5);
@@ -42,6 +45,9 @@ pub struct NetworkOptions {
     /// The size of the received messages that each client thread of a replica may hold. It may hold twice as much in
     /// incomplete ones, and four times as much in unsent ones. The default is 64 MiB.
     pub client_buffer_size: usize,
+    /// The size of the heartbeats that may wait for one connection, beyond which the oldest are dropped. The default of
+    /// 4 KiB is for one group.
+    pub heartbeat_buffer_size: usize,
 }
 
 impl Default for NetworkOptions {
@@ -50,6 +56,7 @@ impl Default for NetworkOptions {
             socket_buffer_size: 4 * MIB,
             congestion_control: CongestionControl::Delay,
             client_buffer_size: 64 * MIB,
+            heartbeat_buffer_size: 4 * KIB,
         }
     }
 }
@@ -153,8 +160,10 @@ impl Profile {
             .stream_receive_window((STREAM_WINDOW_BYTES as u32).into())
             .receive_window(self.get_receive_window(usize::MAX).map_or(VarInt::MAX, VarInt::from))
             .send_window(4 * STREAM_WINDOW_BYTES as u64)
-            .datagram_receive_buffer_size((self == Self::Replica).then_some(64 * KIB))
-            .datagram_send_buffer_size(4 * KIB)
+            .datagram_receive_buffer_size(
+                (self == Self::Replica).then_some(HEARTBEAT_INBOUND_BYTES),
+            )
+            .datagram_send_buffer_size(options.heartbeat_buffer_size)
             .max_idle_timeout(Some(VarInt::from_u32(idle_timeout_ms).into()))
             .initial_mtu(MIN_PACKET_SIZE)
             .min_mtu(MIN_PACKET_SIZE)
@@ -197,7 +206,7 @@ pub(crate) struct TrafficClassLimits {
 
 pub(crate) fn get_traffic_class_limits(traffic_class: TrafficClass) -> TrafficClassLimits {
     let (outbound_bytes, inbound_bytes) = match traffic_class {
-        TrafficClass::Heartbeat => (0, 64 * KIB),
+        TrafficClass::Heartbeat => (0, HEARTBEAT_INBOUND_BYTES),
         TrafficClass::Control => (4 * MIB, 4 * MIB),
         TrafficClass::Replication => (128 * MIB, 64 * MIB),
         TrafficClass::Bulk => (64 * MIB, 16 * MIB),

@@ -1,4 +1,4 @@
-//! How several threads share a replica's one UDP port.
+//! How several threads share a node's one UDP port.
 //!
 //! Each accepting driver has its own socket in an `SO_REUSEPORT` group. The first byte of every
 //! QUIC connection id is a *route*, which the dialer chooses and the acceptor keeps, and a small
@@ -22,39 +22,58 @@ use crate::profile::NetworkOptions;
 use crate::random::generate_bytes;
 use crate::socket::PacketSocket;
 
-/// Lower routes are the ids of dialing replicas.
-pub(crate) const BULK_ROUTE: u8 = 15;
+/// The route of a dialing node is its id, plus this much for each event loop before that of the connection.
+const LOOP_ROUTE_COUNT: u8 = 16;
+pub(crate) const MAX_LOOP_COUNT: u8 = 4;
+pub(crate) const BULK_ROUTE: u8 = LOOP_ROUTE_COUNT - 1;
 const _: () = assert!(MAX_REPLICA_COUNT <= BULK_ROUTE as usize);
-const FIRST_CLIENT_ROUTE: u8 = 16;
-const CLIENT_ROUTE_COUNT: u8 = 240;
+const FIRST_CLIENT_ROUTE: u8 = MAX_LOOP_COUNT * LOOP_ROUTE_COUNT;
+const CLIENT_ROUTE_COUNT: u8 = u8::MAX - FIRST_CLIENT_ROUTE + 1;
 
 const CONNECTION_ID_SIZE: usize = 9;
 const LONG_HEADER_FLAG: u8 = 0x80;
 const LONG_HEADER_ROUTE_OFFSET: usize = 6;
 const SHORT_HEADER_ROUTE_OFFSET: usize = 1;
 
-/// The accepting drivers of a replica, in the order of their indexes: one for each replica with a
-/// lower id, one for bulk transfers, and those for clients.
+/// The accepting drivers of a node, in the order of their indexes: for each event loop one for each node with a
+/// lower id, then one for bulk transfers, and those for clients.
 #[derive(Clone, Copy)]
 pub(crate) struct RoutingTable {
     pub(crate) replica: ReplicaId,
+    pub(crate) loop_count: u8,
     pub(crate) client_driver_count: u8,
 }
 
 impl RoutingTable {
+    /// Returns the route with which this node dials for the event loop at `loop_index`.
+    pub(crate) fn get_dial_route(self, loop_index: usize) -> u8 {
+        loop_index as u8 * LOOP_ROUTE_COUNT + self.replica.0
+    }
+
+    /// Returns the index of the driver for the lower id `peer` in the event loop at `loop_index`.
+    pub(crate) fn get_peer_index(self, loop_index: usize, peer: ReplicaId) -> usize {
+        loop_index * self.replica.to_index() + peer.to_index()
+    }
+
+    pub(crate) fn get_bulk_index(self) -> usize {
+        usize::from(self.loop_count * self.replica.0)
+    }
+
     pub(crate) fn get_driver_index(self, route: u8) -> usize {
-        usize::from(match route {
-            BULK_ROUTE => self.replica.0,
-            _ if route < self.replica.0 => route,
-            _ => self.replica.0 + 1 + route % self.client_driver_count,
-        })
+        let (loop_index, peer) = (route / LOOP_ROUTE_COUNT, ReplicaId(route % LOOP_ROUTE_COUNT));
+        match route {
+            BULK_ROUTE => self.get_bulk_index(),
+            _ if loop_index < self.loop_count && peer < self.replica => {
+                self.get_peer_index(loop_index.into(), peer)
+            }
+            _ => self.get_bulk_index() + 1 + usize::from(route % self.client_driver_count),
+        }
     }
 
     /// Returns a route that leads to the driver at `index`.
     pub(crate) fn get_route(self, index: usize) -> u8 {
-        (0..self.replica.0)
-            .chain(BULK_ROUTE..=u8::MAX)
-            .find(|&route| self.get_driver_index(route) == index)
+        (0..=u8::MAX)
+            .rfind(|&route| self.get_driver_index(route) == index)
             .expect("every driver has a route")
     }
 
@@ -72,7 +91,7 @@ impl RoutingTable {
             .set_reuse_port(true)
             .map_err(|source| TransportError::Socket { address, source })?;
         let mut sockets = vec![first_socket];
-        for _ in 0..self.replica.0 + self.client_driver_count {
+        for _ in 0..self.get_bulk_index() + usize::from(self.client_driver_count) {
             sockets
                 .push(PacketSocket::bind(address, options, |socket| socket.set_reuse_port(true))?);
         }
@@ -83,11 +102,12 @@ impl RoutingTable {
     }
 
     /// Returns [`read_route`] followed by [`Self::get_driver_index`], in classic BPF.
-    fn build_program(self) -> [libc::sock_filter; 13] {
+    fn build_program(self) -> [libc::sock_filter; 21] {
         use libc::{
-            BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET,
-            BPF_LD, BPF_MOD, BPF_RET,
+            BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_DIV, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JMP,
+            BPF_JSET, BPF_LD, BPF_MEM, BPF_MISC, BPF_MOD, BPF_MUL, BPF_RET, BPF_ST, BPF_TAX, BPF_X,
         };
+        let (bulk_index, load_route) = (self.get_bulk_index() as u8, (BPF_LD | BPF_MEM, 0, 0, 0));
         let load_byte = BPF_LD | BPF_B | BPF_ABS;
         // Opcode, operand, and the instructions to skip if a condition is true or false.
         [
@@ -97,12 +117,20 @@ impl RoutingTable {
             (BPF_JMP | BPF_JA, 1, 0, 0),
             (load_byte, SHORT_HEADER_ROUTE_OFFSET as u8, 0, 0),
             (BPF_JMP | BPF_JEQ, BULK_ROUTE, 0, 1),
-            (BPF_RET, self.replica.0, 0, 0),
-            (BPF_JMP | BPF_JGE, self.replica.0, 1, 0),
+            (BPF_RET, bulk_index, 0, 0),
+            (BPF_ST, 0, 0, 0),
+            (BPF_JMP | BPF_JGE, self.loop_count * LOOP_ROUTE_COUNT, 8, 0),
+            (BPF_ALU | BPF_MOD, LOOP_ROUTE_COUNT, 0, 0),
+            (BPF_JMP | BPF_JGE, self.replica.0, 6, 0),
+            (BPF_MISC | BPF_TAX, 0, 0, 0),
+            load_route,
+            (BPF_ALU | BPF_DIV, LOOP_ROUTE_COUNT, 0, 0),
+            (BPF_ALU | BPF_MUL, self.replica.0, 0, 0),
+            (BPF_ALU | BPF_ADD | BPF_X, 0, 0, 0),
             (BPF_RET | BPF_A, 0, 0, 0),
+            load_route,
             (BPF_ALU | BPF_MOD, self.client_driver_count, 0, 0),
-            (BPF_ALU | BPF_ADD, self.replica.0, 0, 0),
-            (BPF_ALU | BPF_ADD, 1, 0, 0),
+            (BPF_ALU | BPF_ADD, bulk_index + 1, 0, 0),
             (BPF_RET | BPF_A, 0, 0, 0),
         ]
         .map(|(code, k, jt, jf)| libc::sock_filter {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use vsrlog_format::quorum::InvalidMembership;
 use vsrlog_format::storage::DurableState;
-use vsrlog_format::types::ClusterId;
+use vsrlog_format::types::{ClusterId, ReplicaId};
 use vsrlog_storage::{FileDisk, ReplicaIdentity, StorageError, format_directory};
 use vsrlog_transport::{CertificateAuthority, CertificateError, Identity};
 
@@ -122,7 +122,7 @@ pub(crate) fn create_cluster_with<E: From<CreateError>>(
     create_files(cluster_id, directory, locations, voter_count, prepare)
 }
 
-fn create_files<E: From<CreateError>>(
+pub(crate) fn create_files<E: From<CreateError>>(
     cluster_id: ClusterId,
     directory: &Path,
     locations: &[ReplicaLocation],
@@ -182,13 +182,25 @@ fn create_directories(
     for (replica, replica_config) in config.iter_replica_ids().zip(&config.replicas) {
         let path = &replica_config.data_directory;
         created.create_directory(path)?;
-        let identity =
-            ReplicaIdentity { cluster: config.cluster_id, replica, membership: membership.clone() };
-        FileDisk::open(path)
-            .and_then(|disk| format_directory(&disk, &identity, DurableState::default()))
-            .map_err(|cause| CreateError::Storage { path: path.clone(), cause })?;
+        format_initial_directory(&config, replica, path)?;
     }
     Ok((config, created))
+}
+
+/// Formats the empty directory `path` for the initial member `replica` of `config`.
+pub(crate) fn format_initial_directory(
+    config: &Config,
+    replica: ReplicaId,
+    path: &Path,
+) -> Result<(), CreateError> {
+    let identity = ReplicaIdentity {
+        cluster: config.cluster_id,
+        replica,
+        membership: config.to_membership()?,
+    };
+    FileDisk::open(path)
+        .and_then(|disk| format_directory(&disk, &identity, DurableState::default()))
+        .map_err(|cause| CreateError::Storage { path: path.to_owned(), cause })
 }
 
 fn write_certificates(config: &Config, directory: &Path) -> Result<(), CreateError> {
@@ -206,11 +218,11 @@ fn write_certificates(config: &Config, directory: &Path) -> Result<(), CreateErr
     sync_directory(directory)
 }
 
-fn sync_directory(path: &Path) -> Result<(), CreateError> {
+pub(crate) fn sync_directory(path: &Path) -> Result<(), CreateError> {
     crate::files::sync_directory(path).map_err(create_io_error(path))
 }
 
-fn create_io_error(path: &Path) -> impl FnOnce(io::Error) -> CreateError {
+pub(crate) fn create_io_error(path: &Path) -> impl FnOnce(io::Error) -> CreateError {
     move |cause| match cause.kind() {
         io::ErrorKind::AlreadyExists => CreateError::AlreadyExists(path.to_owned()),
         _ => CreateError::Io { path: path.to_owned(), cause },

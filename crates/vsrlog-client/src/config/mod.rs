@@ -5,6 +5,7 @@
 
 mod address;
 mod archive;
+mod group;
 mod listen_address;
 mod new_replica;
 mod removed_keys;

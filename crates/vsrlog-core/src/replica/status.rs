@@ -272,7 +272,7 @@ pub enum WaitReason {
 }
 
 /// The result of [`Replica::get_log_progress`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LogProgress {
     /// The replica's view.
     pub view: View,

@@ -96,6 +96,12 @@ impl Header {
         }
     }
 
+    /// Returns the cluster id in the header `bytes`, without verifying them.
+    pub fn read_cluster_id(bytes: &[u8; HEADER_SIZE]) -> ClusterId {
+        let header: Self = zerocopy::transmute!(*bytes);
+        header.cluster_id
+    }
+
     /// Returns the number of body bytes that follow the header.
     pub fn get_body_size(&self) -> usize {
         self.body_size as usize

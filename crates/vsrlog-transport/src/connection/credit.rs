@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fmt, vec};
 
 use vsrlog_format::message::{Message, Payload};
+use vsrlog_format::types::ClusterId;
 
 use crate::mailbox::{Command, Mailbox};
 
@@ -74,11 +75,19 @@ impl Drop for Charge {
     }
 }
 
-/// Verified messages of one traffic class from one peer, in the order in which they were sent.
+/// Consecutive received messages of one group.
+pub(super) struct MessageRun {
+    pub(super) cluster_id: ClusterId,
+    pub(super) messages: Vec<Message>,
+    pub(super) encoded_size: usize,
+}
+
+/// Verified messages of one group and traffic class from one peer, in the order in which they were sent.
 ///
 /// The batch counts against the transport's inbound limits until it is dropped, so it may pass
 /// through an unbounded channel. It is an iterator over its messages.
 pub struct MessageBatch {
+    cluster_id: ClusterId,
     messages: vec::IntoIter<Message>,
     _charge: Charge,
     _count_charge: Option<Charge>,
@@ -87,8 +96,7 @@ pub struct MessageBatch {
 impl MessageBatch {
     /// `count_budget` is charged one for each request, and [`QUERY_WEIGHT`] for each other message.
     pub(super) fn new(
-        messages: Vec<Message>,
-        encoded_size: usize,
+        MessageRun { cluster_id, messages, encoded_size }: MessageRun,
         budget: Arc<Budget>,
         count_budget: Option<Arc<Budget>>,
     ) -> Self {
@@ -99,7 +107,17 @@ impl MessageBatch {
         };
         let _count_charge =
             count_budget.map(|budget| Charge::new(budget, messages.iter().map(get_weight).sum()));
-        Self { messages: messages.into_iter(), _charge: Charge::new(budget, size), _count_charge }
+        Self {
+            cluster_id,
+            messages: messages.into_iter(),
+            _charge: Charge::new(budget, size),
+            _count_charge,
+        }
+    }
+
+    /// Returns the group to which all messages belong.
+    pub(crate) fn get_cluster_id(&self) -> ClusterId {
+        self.cluster_id
     }
 }
 

@@ -7,6 +7,7 @@
 
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
@@ -33,6 +34,7 @@ const CLOSE_SLOW_READER: u32 = 4;
 const CLOSE_DUPLICATE_REPLICA: u32 = 5;
 const CLOSE_NOT_FORMED: u32 = 6;
 const CLOSE_NOT_CONVERTED: u32 = 7;
+const CLOSE_UNKNOWN_GROUP: u32 = 8;
 /// Says that the closer has not seen its cluster start a view.
 const FIRST_VIEW_FLAG: u8 = 1;
 
@@ -102,7 +104,7 @@ pub(super) fn send_hello(quic: &mut quinn_proto::Connection, owner: &LinkOwner) 
 }
 
 /// Appends to `received`, and returns the hello once it is complete and matches.
-pub(super) fn receive_hello(
+fn receive_hello(
     quic: &mut quinn_proto::Connection,
     received: &mut Vec<u8>,
     owner: &LinkOwner,
@@ -119,6 +121,26 @@ pub(super) fn receive_hello(
         let _ = chunks.finalize();
     }
     Ok(check_hello(received, owner)?.filter(|_| received.len() == size))
+}
+
+/// Like [`receive_hello`]. A client of a node with many groups replaces `owner` by that of the group in its hello.
+pub(super) fn receive_routed_hello(
+    quic: &mut quinn_proto::Connection,
+    received: &mut Vec<u8>,
+    owner: &mut Arc<LinkOwner>,
+    is_replica: bool,
+) -> Result<Option<PeerHello>, ConnectionError> {
+    let result = receive_hello(quic, received, owner, is_replica);
+    let Some(groups) = owner.groups.as_ref().filter(|_| !is_replica) else { return result };
+    match result {
+        Err(ConnectionError::WrongCluster { actual, .. }) => {
+            *owner = groups.find_client_owner(actual).ok_or(ConnectionError::UnknownGroup)?;
+            receive_hello(quic, received, owner, is_replica)
+        }
+        // The hello names the nodes' own id, which no group has.
+        Ok(Some(_)) => Err(ConnectionError::UnknownGroup),
+        result => result,
+    }
 }
 
 /// Returns the close code and the reason phrase that tell the peer about `error`.
@@ -139,6 +161,7 @@ pub(crate) fn encode_close(error: &ConnectionError, owner: &LinkOwner) -> (VarIn
         ConnectionError::TooManyClients => (CLOSE_TOO_MANY_CLIENTS, Bytes::new()),
         ConnectionError::SlowReader => (CLOSE_SLOW_READER, Bytes::new()),
         ConnectionError::DuplicateReplica => (CLOSE_DUPLICATE_REPLICA, Bytes::new()),
+        ConnectionError::UnknownGroup => (CLOSE_UNKNOWN_GROUP, Bytes::new()),
         ConnectionError::NotFormed => (CLOSE_NOT_FORMED, Bytes::new()),
         ConnectionError::NotConverted => (CLOSE_NOT_CONVERTED, Bytes::new()),
         _ => (CLOSE_NORMAL, Bytes::new()),
@@ -181,6 +204,7 @@ pub(crate) fn decode_close(
             Ok(CLOSE_TOO_MANY_CLIENTS) => ConnectionError::TooManyClients,
             Ok(CLOSE_SLOW_READER) => ConnectionError::SlowReader,
             Ok(CLOSE_DUPLICATE_REPLICA) => ConnectionError::DuplicateReplica,
+            Ok(CLOSE_UNKNOWN_GROUP) => ConnectionError::UnknownGroup,
             Ok(CLOSE_NOT_FORMED) => ConnectionError::NotFormed,
             Ok(CLOSE_NOT_CONVERTED) => ConnectionError::NotConverted,
             _ => ConnectionError::Closed,

@@ -27,7 +27,7 @@ pub(super) struct Directory {
     pub(super) scrubber: Scrubber,
     pub(super) store: Arc<TieredStore>,
     pub(super) catch_up: Arc<CatchUp>,
-    pub(super) key_file: KeyFile,
+    pub(super) key_file: Option<KeyFile>,
 }
 
 /// Returns `None` for a missing directory. It has no other process, and is created only once the port is bound.
@@ -59,7 +59,7 @@ pub(super) fn open_directory(
     context: &StartContext<'_>,
     disk: Option<Arc<dyn Disk>>,
     options: &ReplicaOptions,
-    key_file: KeyFile,
+    key_file: Option<KeyFile>,
     state_machine: &mut impl StateMachine,
 ) -> Result<(StoredState, Membership, Directory), ReplicaError> {
     let StartContext { config, replica, state_machine_name: name, ref lifecycle, .. } = *context;
@@ -90,7 +90,7 @@ pub(super) fn open_directory(
     let Storage { stored_state, membership, writer, reader, preparer, scrubber, chunks, segments } =
         read_retry::retry_while_unreadable(read_retry::READ_RETRY_INTERVAL, open_storage)
             .map_err(to_error)?;
-    key_file.keys.set_membership(&membership);
+    key_file.iter().for_each(|file| file.keys.set_membership(&membership));
     context.check_stored_state(&stored_state)?;
     disk.stop_pacing();
     let chunks = chunks::mirror_chunks(replica, chunks, context.memory_plan.chunk_copy_bytes);

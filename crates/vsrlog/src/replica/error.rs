@@ -48,6 +48,9 @@ pub enum ReplicaError {
     /// The replica has no data, and its peers have another state machine.
     #[error("this program cannot join the cluster: {0}")]
     WrongProgram(ConnectionError),
+    /// The [`Node`](crate::node::Node) on which the replica was to start has stopped.
+    #[error("the node has stopped, so it cannot start a replica")]
+    NodeStopped,
     /// The operating system refused to start `thread`.
     #[error("cannot start thread {thread}: {cause}")]
     ThreadSpawn { thread: String, cause: Arc<io::Error> },

@@ -19,15 +19,22 @@ use vsrlog_storage::StorageError;
 use vsrlog_transport::{ConnectionError, ReplicaEvent};
 
 use super::ReplicaError;
+use super::activity::round_up_to_slot;
 use super::metrics::Latencies;
 use crate::runtime::{LoopWaker, timeout_at};
 use crate::stages::StageRecorder;
+
+/// The shortest interval between the polls of a [quiet](super::activity) replica's workers.
+const QUIET_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct Lifecycle {
     pub(super) replica: ReplicaId,
     pub(super) latencies: Latencies,
     pub(super) stages: StageRecorder,
+    /// Names the group in the log of a node with many.
+    pub(super) span: tracing::Span,
     data_directory: PathBuf,
+    is_quiet: AtomicBool,
     /// The protocol thread hands over if it must, and then requests the stop.
     is_shutting_down: AtomicBool,
     is_stopping: AtomicBool,
@@ -56,7 +63,9 @@ impl Lifecycle {
             replica,
             latencies: Latencies::default(),
             stages: StageRecorder::new(replica),
+            span: tracing::Span::none(),
             data_directory,
+            is_quiet: AtomicBool::new(false),
             is_shutting_down: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             is_replacement: AtomicBool::new(false),
@@ -153,11 +162,26 @@ impl Lifecycle {
         self.stop_receiver.recv_timeout(duration).is_err_and(|error| error.is_timeout())
     }
 
+    pub(super) fn set_quiet(&self, is_quiet: bool) {
+        if self.is_quiet.load(Ordering::Relaxed) != is_quiet {
+            self.is_quiet.store(is_quiet, Ordering::SeqCst);
+            self.poll_signal.notify_waiters();
+        }
+    }
+
+    /// Returns when the next poll is due: after `interval`, or later while the replica is quiet.
+    pub(super) fn compute_poll_time(&self, interval: Duration) -> Instant {
+        match self.is_quiet.load(Ordering::SeqCst) {
+            true => round_up_to_slot(Instant::now() + interval.max(QUIET_POLL_INTERVAL)),
+            false => Instant::now() + interval,
+        }
+    }
+
     /// Like [`Self::sleep_while_running`], for a task that polls every `interval`. It holds no thread.
     pub(super) async fn wait_for_poll(&self, interval: Duration) -> bool {
         let signal = self.poll_signal.notified();
         if !self.is_stopping() {
-            timeout_at(Instant::now() + interval, signal).await;
+            timeout_at(self.compute_poll_time(interval), signal).await;
         }
         !self.is_stopping()
     }
@@ -204,6 +228,7 @@ impl Lifecycle {
         &self,
         run: impl FnOnce(&Self) -> Result<T, ReplicaError>,
     ) -> Option<T> {
+        let _span = self.span.enter();
         let result = catch_unwind(AssertUnwindSafe(|| run(self))).unwrap_or_else(|panic| {
             let thread = thread::current().name().unwrap_or_default().to_owned();
             Err(ReplicaError::ThreadPanic { thread, message: describe_panic(&*panic) })

@@ -1,27 +1,34 @@
-//! Makes the transport and the watchdog follow the replica's membership, and logs each new one.
+//! Makes the transport and the watchdog follow a membership, and logs each new one.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use vsrlog_core::ReplicaStatus;
-use vsrlog_format::types::ReplicaId;
-use vsrlog_transport::{BootSecret, ReplicaTransport, Watchdog};
+use vsrlog_format::types::{ReplicaId, ReplicaSet};
+use vsrlog_transport::{BootSecret, NodeTransport, Watchdog};
 
 use super::lifecycle::Lifecycle;
 use super::removal_notifications::RemovalNotifications;
-use super::shared_status::SharedStatus;
+use crate::Membership;
 use crate::peer_addresses::PeerAddresses;
 
 /// A new member is a standby, so no request waits for its connection.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// What a node knows about its peers.
+pub(super) struct PeerView {
+    pub(super) membership: Membership,
+    /// Whether no peer may know a later membership.
+    pub(super) is_current: bool,
+    pub(super) linked_replicas: ReplicaSet,
+}
+
 pub(super) async fn follow_membership(
     lifecycle: &Lifecycle,
     mut peers: PeerAddresses,
     mut notifications: RemovalNotifications,
-    secret: BootSecret,
-    shared_status: &SharedStatus,
-    transport: &ReplicaTransport,
+    secret: Option<BootSecret>,
+    get_view: impl Fn() -> PeerView,
+    transport: &NodeTransport,
 ) {
     let (replica, mut logged_epoch) = (lifecycle.replica.0, Default::default());
     let set_addresses = |peer: ReplicaId, addresses: &[SocketAddr]| {
@@ -41,12 +48,12 @@ pub(super) async fn follow_membership(
             "the watchdog has failed, so peers notice a crash by their timeout: {error}"
         );
     };
-    let mut watchdog = Watchdog::start(secret).map_err(log_watchdog_error).ok().flatten();
+    let mut watchdog =
+        secret.and_then(|secret| Watchdog::start(secret).map_err(log_watchdog_error).ok()?);
     loop {
-        let ReplicaStatus { membership, linked_replicas, wait_reason, .. } =
-            shared_status.get_status();
-        let is_linked = |peer| peer == lifecycle.replica || linked_replicas.contains(&peer);
-        for (peer, addresses) in peers.update_peers(&membership, wait_reason.is_none(), is_linked) {
+        let PeerView { membership, is_current, linked_replicas } = get_view();
+        let is_linked = |peer| peer == lifecycle.replica || linked_replicas.contains(peer);
+        for (peer, addresses) in peers.update_peers(&membership, is_current, is_linked) {
             set_addresses(peer, &addresses);
         }
         if let Some(watchdog) = &mut watchdog {

@@ -10,11 +10,13 @@ use vsrlog_format::storage::{ExecutableRecord, StoredState};
 use vsrlog_format::types::{ReplicaId, StateMachineName};
 use vsrlog_transport::BootSecret;
 
+use vsrlog_storage::Disk;
+
 use super::chunks::{DiskLoad, Pacer};
 use super::key_file::KeyFile;
 use super::lifecycle::Lifecycle;
 use super::memory_plan::{MemoryPlan, find_memory_limit};
-use super::network::Network;
+use super::network::Attachment;
 use super::record_file::{RecordFile, find_record_with_added_voters};
 use super::workers;
 use super::{Replica, ReplicaError, ReplicaOptions, directory, monitor, validator_id};
@@ -22,6 +24,7 @@ use crate::Membership;
 use crate::clock::Clock;
 use crate::config::{Config, ConfigError, ReplicaConfig};
 use crate::objects::SegmentObjects;
+use crate::runtime::Tenancy;
 
 /// What the steps of a start share.
 pub(super) struct StartContext<'a> {
@@ -61,28 +64,44 @@ impl Replica {
         config: &Config,
         replica: ReplicaId,
         options: ReplicaOptions,
-        mut state_machine: S,
+        state_machine: S,
     ) -> Result<Self, ReplicaError> {
-        let context = StartContext::new(config, replica, &state_machine)?;
+        let context = StartContext::new(config, replica, Tenancy::SingleGroup, &state_machine)?;
         // The lock comes first, so that a second process never talks to the first one's peers.
         let disk = directory::lock_existing_directory(&context, &options)?;
         let key_file = KeyFile::load_keys(config, replica);
-        let network = Network::bind_port(&context, &key_file)?;
-        let (stored_state, membership, directory) =
-            directory::open_directory(&context, disk, &options, key_file, &mut state_machine)?;
-        let mut core = context.create_core(stored_state, membership, &options, &state_machine);
-        let writer = &directory.writer;
-        core.replica
-            .handle_log_preserved(writer.list_preserved_ops(), writer.list_unconfirmed_ops());
-        workers::start_workers(context, network, directory, core, state_machine)
+        let attachment = Attachment::create_exclusive_node(&context, &key_file)?;
+        context.start_replica(disk, Some(key_file), &options, state_machine, |_| Ok(attachment))
     }
 }
 
 impl<'a> StartContext<'a> {
+    /// Opens the directory, which [`directory::lock_existing_directory`] has returned as `disk`, and starts the
+    /// replica on the node that `attach` returns.
+    pub(super) fn start_replica<S: StateMachine + Send + 'static>(
+        self,
+        disk: Option<Arc<dyn Disk>>,
+        key_file: Option<KeyFile>,
+        options: &ReplicaOptions,
+        mut state_machine: S,
+        attach: impl FnOnce(&Self) -> Result<Attachment, ReplicaError>,
+    ) -> Result<Replica, ReplicaError> {
+        let _span = self.lifecycle.span.clone().entered();
+        let (stored_state, membership, directory) =
+            directory::open_directory(&self, disk, options, key_file, &mut state_machine)?;
+        let mut core = self.create_core(stored_state, membership, options, &state_machine);
+        let writer = &directory.writer;
+        core.replica
+            .handle_log_preserved(writer.list_preserved_ops(), writer.list_unconfirmed_ops());
+        let attachment = attach(&self)?;
+        workers::start_workers(self, attachment, directory, core, state_machine)
+    }
+
     /// Checks `config`, and changes nothing on disk.
-    fn new<S: StateMachine>(
+    pub(super) fn new<S: StateMachine>(
         config: &'a Config,
         replica: ReplicaId,
+        tenancy: Tenancy,
         state_machine: &S,
     ) -> Result<Self, ReplicaError> {
         let name = StateMachineName::new(S::get_name());
@@ -91,18 +110,7 @@ impl<'a> StartContext<'a> {
             let message = format!("the state machine's name {name:?} must have 1 to {limit} bytes");
             return Err(ConfigError::InvalidValue(message).into());
         }
-        config.to_membership()?;
-        config.check_cluster_id()?;
-        config.check_rollback_tolerance()?;
-        let Some(replica_config) = config.replicas.get(replica.to_index()) else {
-            let replica_count = config.replicas.len();
-            return Err(ReplicaError::UnknownReplica { replica, replica_count });
-        };
-        if replica_config.is_removed {
-            let message =
-                format!("replicas[{replica}].is_removed is true, so it cannot be started");
-            return Err(ConfigError::InvalidValue(message).into());
-        }
+        let replica_config = check_config(config, replica)?;
         let archive = SegmentObjects::open_replica_archive(config)?;
         let mut protocol_config = config.protocol.clone();
         let memory_limit = find_memory_limit(config);
@@ -118,6 +126,10 @@ impl<'a> StartContext<'a> {
             config.archive.as_ref().map(|config| config.local_budget_mib << 20);
         let disk_load = Arc::new(DiskLoad::default());
         disk_load.set_last_required_op(state_machine.get_last_required_op());
+        let mut lifecycle = Lifecycle::new(replica, replica_config.data_directory.clone());
+        if tenancy == Tenancy::ManyGroups {
+            lifecycle.span = tracing::error_span!("group", id = %config.cluster_id);
+        }
         Ok(Self {
             config,
             replica,
@@ -126,7 +138,7 @@ impl<'a> StartContext<'a> {
             protocol_config,
             memory_limit,
             memory_plan,
-            lifecycle: Arc::new(Lifecycle::new(replica, replica_config.data_directory.clone())),
+            lifecycle: Arc::new(lifecycle),
             disk_load,
             archive,
         })
@@ -222,4 +234,23 @@ impl<'a> StartContext<'a> {
         );
         Core { replica: core, clock, record_file, replayed_ops, stored_commit }
     }
+}
+
+/// Returns the entry of `replica`, unless `config` does not allow it to start.
+pub(super) fn check_config(
+    config: &Config,
+    replica: ReplicaId,
+) -> Result<&ReplicaConfig, ReplicaError> {
+    config.to_membership()?;
+    config.check_cluster_id()?;
+    config.check_rollback_tolerance()?;
+    let Some(replica_config) = config.replicas.get(replica.to_index()) else {
+        let replica_count = config.replicas.len();
+        return Err(ReplicaError::UnknownReplica { replica, replica_count });
+    };
+    if replica_config.is_removed {
+        let message = format!("replicas[{replica}].is_removed is true, so it cannot be started");
+        return Err(ConfigError::InvalidValue(message).into());
+    }
+    Ok(replica_config)
 }

@@ -7,11 +7,12 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 use vsrlog_checkpoint::checkpoint::ChunkCommand;
 use vsrlog_checkpoint::history_store::{HistoryWorkerId, TieredStore};
+use vsrlog_core::ReplicaStatus;
 use vsrlog_executor::ExecutorCommand;
 use vsrlog_executor::state_machine::StateMachine;
 use vsrlog_format::storage::{ReadCommand, WriteCommand};
 use vsrlog_storage::{LogReader, LogWriter};
-use vsrlog_transport::{CorePlacer, ReplicaTransport, ThreadClass};
+use vsrlog_transport::{CorePlacer, ThreadClass};
 
 use super::checkpoint_threads::{self, CheckpointerCommand, HistoryRunner};
 use super::chunks::{self, Pacer, ReadPool, StoreContext};
@@ -19,21 +20,20 @@ use super::client_output::ClientOutput;
 use super::directory::Directory;
 use super::local_clients::LocalClients;
 use super::metrics::Observables;
-use super::network::Network;
+use super::network::{Attachment, NodeOwnership};
 use super::paced_disk::PacedDisk;
+use super::peer_thread::PeerView;
 use super::protocol_host::ProtocolHost;
 use super::protocol_runner::ProtocolRunner;
 use super::query_threads::{self, QueryPool};
-use super::removal_notifications::RemovalNotifications;
 use super::retained_log::RetainedLogScan;
 use super::role_watcher::RolePublisher;
 use super::shared_status::SharedStatus;
 use super::start::{Core, StartContext};
 use super::task_group::TaskGroup;
-use super::{Replica, ReplicaError, apply_thread, monitor, peer_thread, storage_threads};
+use super::{Replica, ReplicaError, apply_thread, monitor, storage_threads};
 use crate::OpNumber;
-use crate::peer_addresses::PeerAddresses;
-use crate::runtime::{NodeThreads, Role, Tenancy};
+use crate::runtime::{Role, Tenancy};
 
 /// Protocol events that wait to be logged. Further ones are dropped.
 const MAX_TRACE_EVENT_COUNT: usize = 256;
@@ -49,12 +49,12 @@ struct WorkerBuilder<'a> {
 
 pub(super) fn start_workers(
     context: StartContext<'_>,
-    network: Network,
+    attachment: Attachment,
     directory: Directory,
     core: Core,
     state_machine: impl StateMachine + Send + 'static,
 ) -> Result<Replica, ReplicaError> {
-    let Network { transport, event_loop, peer_loop, protocol, event_queues, peers } = network;
+    let Attachment { threads, transport, protocol, event_queues, node } = attachment;
     let Directory { disk, writer, reader, preparer, scrubber, store, catch_up, key_file } =
         directory;
     let StartContext { config, replica, memory_limit, ref lifecycle, ref disk_load, .. } = context;
@@ -70,7 +70,6 @@ pub(super) fn start_workers(
     let (local_clients, transport_counters) =
         (Arc::downgrade(&clients.local_clients), transport.get_counters());
 
-    let threads = NodeThreads::start(replica, Tenancy::SingleGroup)?;
     // After an error, the senders below are dropped before this waits for the workers, which ends them.
     let workers = TaskGroup::new(lifecycle, &threads);
     let mut builder =
@@ -87,7 +86,6 @@ pub(super) fn start_workers(
     let checkpointer_commands = builder.start_checkpointer();
     let chunk_commands = builder.start_chunk_worker();
     let history_runners = builder.create_history_runners()?;
-    builder.start_peer_tracking(peers, Arc::clone(&transport));
     let (_start_guard, start_signal) = oneshot::channel::<()>();
     let executions = builder.start_executor(
         state_machine,
@@ -121,13 +119,27 @@ pub(super) fn start_workers(
         deferred_executions: Vec::new(),
         next_report_time: Default::default(),
     };
-    let (loop_lifecycle, name) = (Arc::clone(lifecycle), format!("vsr{replica}-protocol"));
-    event_loop.spawn_thread(name.clone(), peer_loop, move |message| {
-        loop_lifecycle.record_error(ReplicaError::ThreadPanic { thread: name, message });
-    })?;
-    let mut workers = builder.workers;
+    // A node with many groups watches the memory of the process itself.
+    let (memory_limit, node_token) = match node {
+        NodeOwnership::Shared(token) => (None, Some(token)),
+        NodeOwnership::Exclusive(network) => {
+            let status = Arc::clone(&status);
+            let event_loops =
+                network.start_loops(config, lifecycle, &builder.workers, move || {
+                    let ReplicaStatus { membership, linked_replicas, wait_reason, .. } =
+                        status.get_status();
+                    PeerView {
+                        membership,
+                        is_current: wait_reason.is_none(),
+                        linked_replicas: linked_replicas.into_iter().collect(),
+                    }
+                })?;
+            builder.workers.add_stop_action(move || drop(event_loops));
+            (memory_limit, None)
+        }
+    };
+    let workers = builder.workers;
     event_queues.start_protocol(lifecycle, host, workers.create_token());
-    workers.add_stop_action(move || drop(event_loop));
 
     let (monitor, monitored_status) = (TaskGroup::new(lifecycle, &threads), Arc::clone(&status));
     // The monitor announces that the directory is free, so this thread must no longer hold it.
@@ -146,6 +158,7 @@ pub(super) fn start_workers(
             placer,
         )
         .await;
+        drop(node_token);
         Ok(())
     });
     let lifecycle = Arc::clone(lifecycle);
@@ -242,24 +255,6 @@ impl WorkerBuilder<'_> {
             HistoryRunner::new(worker_id, &mut self.workers, &self.store, pacer, &self.protocol)
         };
         HistoryWorkerId::ALL.into_iter().map(create_runner).collect()
-    }
-
-    fn start_peer_tracking(&mut self, peers: PeerAddresses, transport: Arc<ReplicaTransport>) {
-        let status = Arc::clone(&self.status);
-        let secret = self.context.boot_secret;
-        let notifications = RemovalNotifications::new(self.context.config);
-        self.workers.spawn_task(Role::Peers, async move |lifecycle| {
-            peer_thread::follow_membership(
-                &lifecycle,
-                peers,
-                notifications,
-                secret,
-                &status,
-                &transport,
-            )
-            .await;
-            Ok(())
-        });
     }
 
     fn create_store_context(&mut self) -> Result<Arc<StoreContext>, ReplicaError> {

@@ -21,6 +21,7 @@ mod local_reads;
 mod membership;
 mod metrics;
 mod new_replica_certificates;
+mod node;
 mod plain_log;
 mod plain_log_writer;
 mod positions;

@@ -1,20 +1,21 @@
-//! The transport of a replica.
+//! The port, the threads and the connections of a node, which all of its groups share.
 //!
-//! Of two replicas, the one with the lower id dials the other, twice: one connection for bulk
-//! transfers and one for everything else. Each peer's second connection has a driver
-//! of its own, in the [`PeerLoop`]. Bulk transfers have two threads, for the lower and for the higher
-//! peers, and clients have a few. The higher id can ask to be dialed (see `dial_requests`).
+//! A node has the id of its replicas. Of two nodes, the one with the lower id dials the other: once for bulk
+//! transfers, and once for each [`PeerLoop`], in which that connection has a driver of its own. Bulk transfers have two
+//! threads, for the lower and for the higher peers, and clients have a few. The higher id can ask to be dialed (see
+//! `dial_requests`).
 //!
 //! Accepting drivers share the listening port (see `routing`). Dialing ones have ephemeral ports.
 
+use std::cmp;
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Instant;
 
-use vsrlog_format::message::{Message, TrafficClass};
+use vsrlog_format::message::TrafficClass;
 use vsrlog_format::quorum::MAX_REPLICA_COUNT;
 use vsrlog_format::types::{
     BootId, ClientAddress, ClusterId, ConnectionId, Epoch, ReplicaId, StateMachineName,
@@ -28,6 +29,7 @@ use crate::dial_requests::{DialRequests, RequestAction};
 use crate::driver::{Acceptor, AdmitPeer, Driver, DriverConfig};
 use crate::duplicates::compute_location;
 use crate::error::{ConnectionError, TransportError};
+use crate::group::GroupTable;
 use crate::link::{
     DialTarget, EncodedAddress, LinkEvent, LinkId, LinkOwner, ReplicaProcess, create_address_list,
     validate_addresses,
@@ -37,7 +39,7 @@ use crate::peer_loop::{PeerInbox, PeerLoop};
 use crate::polling::PollingWindow;
 use crate::profile::{NetworkOptions, Profile};
 use crate::revocation::ReplicaKeys;
-use crate::routing::{BULK_ROUTE, RoutingTable};
+use crate::routing::{BULK_ROUTE, MAX_LOOP_COUNT, RoutingTable};
 use crate::socket::{PacketSocket, select_dial_address};
 use crate::statistics::{Counters, TransportStatistics};
 use crate::waker::Waker;
@@ -45,10 +47,10 @@ use crate::worker::Worker;
 
 const MAX_CLIENT_THREAD_COUNT: u8 = 16;
 
-/// The parameters of a [`ReplicaTransport`].
+/// The parameters of a [`NodeTransport`].
 #[derive(Clone, Debug)]
 pub struct ReplicaTransportConfig {
-    /// The cluster. Peers and messages of any other cluster are rejected.
+    /// The id that all nodes share. Peers with any other are rejected.
     pub cluster_id: ClusterId,
     /// The local replica.
     pub replica_id: ReplicaId,
@@ -58,7 +60,7 @@ pub struct ReplicaTransportConfig {
     pub listen_address: SocketAddr,
     /// The address to dial for each replica, indexed by id. Those below `replica_id` get only dial requests.
     /// Its own is dialed once, if that is not `listen_address`, to find another process that runs as this replica.
-    /// One that is `None` is not dialed until [`ReplicaTransport::set_replica_address`].
+    /// One that is `None` is not dialed until [`NodeTransport::set_replica_address`].
     pub replica_addresses: Vec<Option<SocketAddr>>,
     /// Whether a replica may later get an address of another kind: IPv4 or IPv6, and loopback or not.
     pub has_host_names: bool,
@@ -127,7 +129,7 @@ impl ReplicaTransportConfig {
     }
 }
 
-/// What a [`ReplicaTransport`] tells its sink.
+/// What a [`NodeTransport`] tells its sink, or that of a group.
 #[derive(Debug)]
 pub enum ReplicaEvent {
     /// Messages from the authenticated replica, which may be relaying them for their `sender`.
@@ -184,20 +186,27 @@ impl DialSettings {
     }
 }
 
-/// The connections of one replica to its peers and clients. Dropping it and its [`PeerLoop`] closes them.
-pub struct ReplicaTransport {
+/// The connections of one event loop to the other nodes.
+struct PeerLinks {
+    inbox: PeerInbox,
+    /// By replica id. One is started for each higher id that gets an address.
+    dialers: [OnceLock<Arc<Mailbox>>; MAX_REPLICA_COUNT],
+    owner: Arc<LinkOwner>,
+}
+
+/// The connections of one node to its peers and clients. Dropping it and each [`PeerLoop`] closes them.
+pub struct NodeTransport {
     routing_table: RoutingTable,
     /// In the order of [`RoutingTable`].
     acceptors: Vec<Arc<Mailbox>>,
     /// The threads of the acceptors that are not in the [`PeerLoop`].
     workers: Vec<Worker>,
-    peer_inbox: PeerInbox,
-    /// By replica id. One is started for each higher id that gets an address.
-    dialers: [OnceLock<Arc<Mailbox>>; MAX_REPLICA_COUNT],
+    /// By event loop.
+    peer_links: Vec<PeerLinks>,
     dial_settings: DialSettings,
     bulk_dialer: Worker,
-    /// The owners of the links of `dialers` and of `bulk_dialer`.
-    dial_owners: [Arc<LinkOwner>; 2],
+    /// The owner of the links of `bulk_dialer`.
+    pub(crate) bulk_owner: Arc<LinkOwner>,
     dial_requests: Arc<Mutex<DialRequests>>,
     local_address: SocketAddr,
     credentials: Credentials,
@@ -205,27 +214,42 @@ pub struct ReplicaTransport {
     body_pool: BodyPool,
 }
 
-impl ReplicaTransport {
-    /// Binds the port and starts the threads. They and the returned loop call `sink` concurrently; it must
-    /// not block. `waker` becomes that of the loop, and the accepting threads share its polling window.
+impl NodeTransport {
+    /// Binds the port and starts the threads of a node with many groups, and returns one [`PeerLoop`] for each of the 1
+    /// to 4 `wakers`. All nodes must have the same number. `sink` gets the events that belong to no group, and must not
+    /// block.
     pub fn start(
         config: ReplicaTransportConfig,
-        waker: Waker,
+        wakers: &[Waker],
         sink: impl Fn(ReplicaEvent) + Send + Sync + 'static,
-    ) -> Result<(Self, PeerLoop), TransportError> {
+    ) -> Result<(Arc<Self>, Vec<PeerLoop>), TransportError> {
+        Self::start_with_groups(config, wakers, Arc::new(sink), Some(Arc::default()))
+    }
+
+    /// Without `groups`, the node has only the group `config.cluster_id`, whose events also go to `sink`.
+    pub(crate) fn start_with_groups(
+        config: ReplicaTransportConfig,
+        wakers: &[Waker],
+        sink: Sink,
+        groups: Option<Arc<GroupTable>>,
+    ) -> Result<(Arc<Self>, Vec<PeerLoop>), TransportError> {
         config.validate()?;
-        let sink: Sink = Arc::new(sink);
+        if !(1..=MAX_LOOP_COUNT.into()).contains(&wakers.len()) {
+            let message =
+                format!("there are {} wakers, expected 1 to {MAX_LOOP_COUNT}", wakers.len());
+            return Err(TransportError::InvalidConfig(message));
+        }
         let (replica, client_driver_count) = (config.replica_id, config.client_thread_count);
-        let routing_table = RoutingTable { replica, client_driver_count };
+        let routing_table =
+            RoutingTable { replica, loop_count: wakers.len() as u8, client_driver_count };
         let sockets = routing_table.bind_sockets(config.listen_address, config.network)?;
         let workers: Vec<_> = (0..=client_driver_count)
-            .map(|_| Worker::new(waker.get_polling_window().clone()))
+            .map(|_| Worker::new(wakers[0].get_polling_window().clone()))
             .collect::<Result<_, _>>()?;
-        let peer_mailboxes = (0..replica.0).map(|_| Mailbox::for_thread(&waker));
+        let peer_mailboxes =
+            wakers.iter().flat_map(|waker| (0..replica.0).map(|_| Mailbox::for_thread(waker)));
         let acceptors =
             peer_mailboxes.chain(workers.iter().map(|worker| worker.mailbox.clone())).collect();
-        let (peer_loop, peer_inbox) =
-            PeerLoop::start(config.sender_thread_count.into(), waker, &sink)?;
         let mut bulk_dialer = Worker::new(PollingWindow::default())?;
         let bulk_mailbox = bulk_dialer.mailbox.clone();
         let location = compute_location(sockets[0].get_local_address());
@@ -235,19 +259,24 @@ impl ReplicaTransport {
             requested_address: EncodedAddress::default(),
             removal_epoch: [0; 4],
         };
-        let dial_requests = Arc::default();
-        let (uplink, awaits_first_view) = (Uplink::default(), Arc::new(AtomicBool::new(true)));
-        let create_owner = |profile| {
-            create_owner(
-                &config,
-                process,
-                profile,
-                &sink,
-                &bulk_mailbox,
-                &dial_requests,
-                (&uplink, &awaits_first_view),
-            )
+        let owners = OwnerFactory {
+            config: &config,
+            process,
+            sink: &sink,
+            bulk_mailbox: &bulk_mailbox,
+            dial_requests: Arc::default(),
+            uplink: Uplink::default(),
+            awaits_first_view: Arc::new(AtomicBool::new(groups.is_none())),
+            groups,
         };
+        let start_loop = |(index, waker): (usize, &Waker)| {
+            let (peer_loop, inbox) =
+                PeerLoop::start(config.sender_thread_count.into(), waker.clone(), &sink)?;
+            let owner = owners.create_owner(Profile::Replica, index == 0);
+            Ok((peer_loop, PeerLinks { inbox, dialers: Default::default(), owner }))
+        };
+        let (peer_loops, peer_links) =
+            wakers.iter().enumerate().map(start_loop).collect::<Result<_, TransportError>>()?;
         let dial_settings = DialSettings {
             local_address: select_dial_address(&config.replica_addresses, config.has_host_names),
             options: config.network,
@@ -261,18 +290,17 @@ impl ReplicaTransport {
             routing_table,
             acceptors,
             workers,
-            peer_inbox,
-            dialers: Default::default(),
+            peer_links,
             bulk_dialer,
-            dial_owners: [Profile::Replica, Profile::Bulk].map(create_owner),
-            dial_requests: dial_requests.clone(),
+            bulk_owner: owners.create_owner(Profile::Bulk, false),
+            dial_requests: owners.dial_requests.clone(),
             local_address: sockets[0].get_local_address(),
             credentials: config.credentials.clone(),
             counters: dial_settings.counters.clone(),
             body_pool: dial_settings.body_pool.clone(),
             dial_settings,
         };
-        transport.start_acceptors(&config, sockets, &sink, create_owner)?;
+        transport.start_acceptors(sockets, &owners)?;
         for (id, address) in (0..).zip(&config.replica_addresses) {
             address
                 .map_or(Ok(()), |address| transport.set_replica_address(ReplicaId(id), address))?;
@@ -281,7 +309,7 @@ impl ReplicaTransport {
             && address != config.listen_address
             && let Ok(addresses) = create_address_list(replica, &[address])
         {
-            let (link, owner) = (replica.0.into(), transport.dial_owners[1].clone());
+            let (link, owner) = (replica.0.into(), transport.bulk_owner.clone());
             bulk_mailbox.push_command(Command::AddLink(DialTarget {
                 link,
                 replica,
@@ -289,7 +317,7 @@ impl ReplicaTransport {
                 owner,
             }));
         }
-        Ok((transport, peer_loop))
+        Ok((Arc::new(transport), peer_loops))
     }
 
     /// Sets the address at which `replica` is dialed from now on. A working connection stays, and a
@@ -355,10 +383,11 @@ impl ReplicaTransport {
         addresses: Arc<[SocketAddr]>,
         own_address: SocketAddr,
     ) {
-        let LinkOwner { cluster_id, process, .. } = *self.dial_owners[1];
+        let LinkOwner { cluster_id, process, .. } = *self.bulk_owner;
         let requested_address = EncodedAddress::encode_address(own_address);
-        let (mailbox, bulk_owner) = (self.bulk_dialer.mailbox.clone(), self.dial_owners[1].clone());
+        let (mailbox, bulk_owner) = (self.bulk_dialer.mailbox.clone(), self.bulk_owner.clone());
         let owner = Arc::new(LinkOwner {
+            groups: None,
             uplink: Default::default(),
             awaits_first_view: Arc::default(),
             cluster_id,
@@ -390,9 +419,10 @@ impl ReplicaTransport {
         let (Ok(addresses), Epoch(1..)) = (create_address_list(replica, addresses), epoch) else {
             return;
         };
-        let LinkOwner { cluster_id, process, .. } = *self.dial_owners[1];
+        let LinkOwner { cluster_id, process, .. } = *self.bulk_owner;
         let (removal_epoch, mailbox) = (epoch.0.to_le_bytes(), self.bulk_dialer.mailbox.clone());
         let owner = Arc::new(LinkOwner {
+            groups: None,
             uplink: Default::default(),
             awaits_first_view: Arc::default(),
             cluster_id,
@@ -415,8 +445,11 @@ impl ReplicaTransport {
         replica: ReplicaId,
         addresses: &Arc<[SocketAddr]>,
     ) -> Result<(), TransportError> {
-        let mailboxes = [self.get_or_start_dialer(replica)?, &self.bulk_dialer.mailbox];
-        for (mailbox, owner) in mailboxes.into_iter().zip(self.dial_owners.clone()) {
+        let mut dialers = vec![(&self.bulk_dialer.mailbox, self.bulk_owner.clone())];
+        for (loop_index, links) in self.peer_links.iter().enumerate() {
+            dialers.push((self.get_or_start_dialer(loop_index, replica)?, links.owner.clone()));
+        }
+        for (mailbox, owner) in dialers.into_iter().rev() {
             let target =
                 DialTarget { link: replica.0.into(), replica, addresses: addresses.clone(), owner };
             mailbox.push_command(Command::AddLink(target));
@@ -436,66 +469,47 @@ impl ReplicaTransport {
     }
 
     fn stop_dialing(&self, replica: ReplicaId, requests: &mut DialRequests) {
-        if let Some(dialer) = self.dialers.get(replica.to_index()).and_then(OnceLock::get) {
+        let dialers =
+            Vec::from_iter(self.peer_links.iter().filter_map(|links| links.find_dialer(replica)));
+        if !dialers.is_empty() {
             // A removed link reports no disconnection.
             requests.set_connected(replica, false);
-            for mailbox in [dialer, &self.bulk_dialer.mailbox] {
+            for mailbox in dialers.into_iter().chain([&self.bulk_dialer.mailbox]) {
                 mailbox.push_command(Command::RemoveLink(replica.0.into()));
             }
         }
     }
 
-    /// Queues `message` for the next hop `replica`. Never blocks. The message is dropped if the
-    /// replica is not connected or the queue of its traffic class is full.
-    pub fn send_to_replica(&self, replica: ReplicaId, message: Message) {
-        let (index, own_index) = (replica.to_index(), self.routing_table.replica.to_index());
-        let mailbox = match (message.payload.get_traffic_class(), index.checked_sub(own_index + 1))
-        {
-            (TrafficClass::Bulk, Some(_)) => Some(&self.bulk_dialer.mailbox),
-            (TrafficClass::Bulk, None) => Some(&self.acceptors[own_index]),
-            (_, Some(_)) => self.dialers.get(index).and_then(OnceLock::get),
-            (_, None) => self.acceptors[..own_index].get(index),
-        };
-        let command = Command::Send(replica.0.into(), message);
-        self.queue_command(mailbox, command, &mut PendingSends::default());
-    }
-
-    /// Queues `message` for a client. Never blocks. The message is dropped if the connection has
-    /// ended. A client whose queue is full is disconnected.
-    pub fn send_to_client(&self, connection: ConnectionId, message: Message) {
-        self.queue_for_client(connection, message, &mut PendingSends::default());
-    }
-
-    /// Like [`Self::send_to_client`], but the message may wait until `pending` is dropped.
-    pub fn queue_for_client(
+    /// Returns the driver for a message of `traffic_class` from the event loop at `loop_index` to `replica`.
+    pub(crate) fn find_peer_mailbox(
         &self,
-        connection: ConnectionId,
-        message: Message,
-        pending: &mut PendingSends,
-    ) {
-        let command = Command::Send(connection.0, message);
-        self.queue_command(self.find_client_mailbox(connection), command, pending);
-    }
-
-    /// Like [`Self::queue_for_client`] for a message of [`TrafficClass::Responses`]. It drops `guard` when the
-    /// client has acknowledged the whole message, or the message is discarded.
-    pub fn queue_response(
-        &self,
-        connection: ConnectionId,
-        message: Message,
-        guard: impl Send + 'static,
-        pending: &mut PendingSends,
-    ) {
-        let command = Command::SendResponse(connection.0, message, Box::new(guard));
-        self.queue_command(self.find_client_mailbox(connection), command, pending);
-    }
-
-    /// Queues `message` for every connected client. Never blocks.
-    pub fn send_to_all_clients(&self, message: Message) {
-        for mailbox in self.get_client_mailboxes() {
-            let command = Command::SendToAll(message.clone());
-            self.queue_command(Some(mailbox), command, &mut PendingSends::default());
+        loop_index: usize,
+        replica: ReplicaId,
+        traffic_class: TrafficClass,
+    ) -> Option<&Arc<Mailbox>> {
+        let table = self.routing_table;
+        match (traffic_class, replica.cmp(&table.replica)) {
+            (_, cmp::Ordering::Equal) => None,
+            (TrafficClass::Bulk, cmp::Ordering::Greater) => Some(&self.bulk_dialer.mailbox),
+            (TrafficClass::Bulk, cmp::Ordering::Less) => {
+                Some(&self.acceptors[table.get_bulk_index()])
+            }
+            (_, cmp::Ordering::Greater) => self.peer_links[loop_index].find_dialer(replica),
+            (_, cmp::Ordering::Less) => {
+                Some(&self.acceptors[table.get_peer_index(loop_index, replica)])
+            }
         }
+    }
+
+    /// Returns the index of the [`PeerLoop`] whose connections carry the messages of `group_id`. It is the same on all
+    /// nodes, so a group that runs on that loop's thread sends and receives without a wake-up.
+    pub fn select_loop(&self, group_id: ClusterId) -> usize {
+        usize::from(group_id.0.iter().fold(0, |hash, byte| hash ^ byte)) % self.peer_links.len()
+    }
+
+    /// Returns whether the first [`PeerLoop`] has a connection to `replica`.
+    pub fn is_connected(&self, replica: ReplicaId) -> bool {
+        lock_requests(&self.dial_requests).is_connected(replica)
     }
 
     /// Returns the bound address, which tells the port if `listen_address` had port 0.
@@ -510,12 +524,7 @@ impl ReplicaTransport {
 
     /// Returns [`ReplicaTransportConfig::replica_keys`].
     pub fn get_replica_keys(&self) -> &Arc<ReplicaKeys> {
-        &self.dial_owners[0].replica_keys
-    }
-
-    /// Makes later [formation requests](crate::send_formation_request) learn that the cluster has started a view.
-    pub fn record_started_view(&self) {
-        self.dial_owners[0].awaits_first_view.store(false, Ordering::Relaxed);
+        &self.bulk_owner.replica_keys
     }
 
     /// Returns the counters of all connections.
@@ -528,16 +537,16 @@ impl ReplicaTransport {
         self.counters.clone()
     }
 
-    fn get_client_mailboxes(&self) -> &[Arc<Mailbox>] {
-        &self.acceptors[self.routing_table.replica.to_index() + 1..]
+    pub(crate) fn get_client_mailboxes(&self) -> &[Arc<Mailbox>] {
+        &self.acceptors[self.routing_table.get_bulk_index() + 1..]
     }
 
-    fn find_client_mailbox(&self, connection: ConnectionId) -> Option<&Arc<Mailbox>> {
+    pub(crate) fn find_client_mailbox(&self, connection: ConnectionId) -> Option<&Arc<Mailbox>> {
         let mailboxes = self.get_client_mailboxes();
         mailboxes.get((connection.0 % mailboxes.len() as u64) as usize)
     }
 
-    fn queue_command(
+    pub(crate) fn queue_command(
         &self,
         mailbox: Option<&Arc<Mailbox>>,
         command: Command,
@@ -550,24 +559,22 @@ impl ReplicaTransport {
 
     fn start_acceptors(
         &mut self,
-        config: &ReplicaTransportConfig,
         sockets: Vec<PacketSocket>,
-        sink: &Sink,
-        create_owner: impl Fn(Profile) -> Arc<LinkOwner>,
+        owners: &OwnerFactory<'_>,
     ) -> Result<(), TransportError> {
+        let OwnerFactory { config, sink, .. } = *owners;
         let (routing_table, own_index) = (self.routing_table, config.replica_id.to_index());
         for (index, socket) in sockets.into_iter().enumerate() {
-            let (name, profile, admit_peer) = match index.checked_sub(own_index) {
+            let worker_index = index.checked_sub(routing_table.get_bulk_index());
+            let (profile, admit_peer) = match worker_index {
                 None => {
-                    (format!("peer-{index}"), Profile::Replica, admit_replicas(index..index + 1))
+                    (Profile::Replica, admit_replicas(index % own_index..index % own_index + 1))
                 }
-                Some(0) => ("bulk-in".into(), Profile::Bulk, admit_replicas(0..own_index)),
-                Some(number) => {
-                    let name = format!("client-{}", number - 1);
-                    (name, Profile::ClientAcceptor, admit_clients(config, number - 1))
-                }
+                Some(0) => (Profile::Bulk, admit_replicas(0..own_index)),
+                Some(number) => (Profile::ClientAcceptor, admit_clients(config, number - 1)),
             };
-            let (owner, mailboxes) = (create_owner(profile), self.acceptors.clone());
+            let (owner, mailboxes) =
+                (owners.create_owner(profile, index < own_index), self.acceptors.clone());
             let driver_config = DriverConfig {
                 profile,
                 options: config.network,
@@ -578,29 +585,45 @@ impl ReplicaTransport {
                 acceptor: Some(Acceptor { owner, admit_peer, routing_table, mailboxes, index }),
             };
             let driver = Driver::new(socket, driver_config);
-            match index.checked_sub(own_index) {
-                None => self.peer_inbox.add_driver(driver),
-                Some(number) => {
-                    let role = number.checked_sub(1).map(crate::CoreRole::ClientNetwork);
-                    self.workers[number].spawn_thread(format!("net-{name}"), role, driver, sink)?
+            match worker_index {
+                None => self.peer_links[index / own_index].inbox.add_driver(driver),
+                Some(0) => {
+                    self.workers[0].spawn_thread("net-bulk-in".into(), None, driver, sink)?
                 }
+                Some(number) => self.workers[number].spawn_thread(
+                    format!("net-client-{}", number - 1),
+                    Some(crate::CoreRole::ClientNetwork(number - 1)),
+                    driver,
+                    sink,
+                )?,
             }
         }
         Ok(())
     }
 
-    fn get_or_start_dialer(&self, replica: ReplicaId) -> Result<&Arc<Mailbox>, TransportError> {
-        let slot = &self.dialers[replica.to_index()];
+    fn get_or_start_dialer(
+        &self,
+        loop_index: usize,
+        replica: ReplicaId,
+    ) -> Result<&Arc<Mailbox>, TransportError> {
+        let PeerLinks { inbox, dialers, .. } = &self.peer_links[loop_index];
+        let slot = &dialers[replica.to_index()];
         if let Some(mailbox) = slot.get() {
             return Ok(mailbox);
         }
         let (mailbox, route) =
-            (Mailbox::for_thread(&self.peer_inbox.waker), self.routing_table.replica.0);
+            (Mailbox::for_thread(&inbox.waker), self.routing_table.get_dial_route(loop_index));
         let driver = self.dial_settings.create_driver(mailbox.clone(), Profile::Replica, route)?;
         Ok(slot.get_or_init(|| {
-            self.peer_inbox.add_driver(driver);
+            inbox.add_driver(driver);
             mailbox
         }))
+    }
+}
+
+impl PeerLinks {
+    fn find_dialer(&self, replica: ReplicaId) -> Option<&Arc<Mailbox>> {
+        self.dialers.get(replica.to_index())?.get()
     }
 }
 
@@ -630,67 +653,81 @@ fn admit_clients(config: &ReplicaTransportConfig, thread_index: usize) -> AdmitP
     })
 }
 
-fn create_owner(
-    config: &ReplicaTransportConfig,
+/// What the [`LinkOwner`]s of a node share.
+struct OwnerFactory<'a> {
+    config: &'a ReplicaTransportConfig,
     process: ReplicaProcess,
-    profile: Profile,
-    sink: &Sink,
-    bulk_mailbox: &Arc<Mailbox>,
-    dial_requests: &Arc<Mutex<DialRequests>>,
-    (uplink, awaits_first_view): (&Uplink, &Arc<AtomicBool>),
-) -> Arc<LinkOwner> {
-    let dial_requests = dial_requests.clone();
-    let (sink, bulk_mailbox, own_id) = (sink.clone(), bulk_mailbox.clone(), config.replica_id);
-    let handle_event = move |link, event: LinkEvent<'_>| {
-        if profile == Profile::ClientAcceptor {
-            return sink(convert_client_event(ConnectionId(link), event));
-        }
-        let replica = ReplicaId(link as u8);
-        if let LinkEvent::Disconnected(ConnectionError::OwnKeyRevoked { epoch }) = event {
-            sink(ReplicaEvent::KeyRevoked(epoch));
-        }
-        match event {
-            LinkEvent::Messages(_, batch) => sink(ReplicaEvent::ReplicaMessages(replica, batch)),
-            LinkEvent::Silent | LinkEvent::DataArriving | LinkEvent::RequestInTransit => {}
-            LinkEvent::DialRequested { address, has_new_key } => lock_requests(&dial_requests)
-                .record_request(Instant::now(), replica, address, has_new_key),
-            LinkEvent::RemovalNotification(epoch) => sink(ReplicaEvent::RemovalNotification(epoch)),
-            LinkEvent::CrashNotice(boot_id) => sink(ReplicaEvent::CrashNotice(boot_id)),
-            LinkEvent::Refused(address, error) => {
-                sink(ReplicaEvent::ReplicaRefused(address, error))
-            }
-            LinkEvent::Disconnected(error) if replica == own_id => {
-                bulk_mailbox.push_command(Command::RemoveLink(link));
-                if error == ConnectionError::DuplicateReplica {
-                    sink(ReplicaEvent::ReplicaDisconnected(replica, error));
-                }
-            }
-            _ if profile == Profile::Bulk => {}
-            LinkEvent::Connected(..) => {
-                // The peer may have restarted, which an idle bulk connection has not noticed.
-                bulk_mailbox.push_command(Command::ProbeLink(link));
-                lock_requests(&dial_requests).set_connected(replica, true);
-                sink(ReplicaEvent::ReplicaConnected(replica));
-            }
-            LinkEvent::Disconnected(error) => {
-                lock_requests(&dial_requests).set_connected(replica, false);
-                sink(ReplicaEvent::ReplicaDisconnected(replica, error))
-            }
-        }
-    };
-    let (cluster_id, credentials) = (config.cluster_id, config.credentials.clone());
-    Arc::new(LinkOwner {
-        cluster_id,
-        process: Some(process),
-        awaits_first_view: Arc::clone(awaits_first_view),
-        credentials,
-        replica_keys: config.replica_keys.clone(),
-        uplink: uplink.clone(),
-        sink: Box::new(handle_event),
-    })
+    sink: &'a Sink,
+    bulk_mailbox: &'a Arc<Mailbox>,
+    dial_requests: Arc<Mutex<DialRequests>>,
+    uplink: Uplink,
+    awaits_first_view: Arc<AtomicBool>,
+    groups: Option<Arc<GroupTable>>,
 }
 
-fn convert_client_event(connection: ConnectionId, event: LinkEvent<'_>) -> ReplicaEvent {
+impl OwnerFactory<'_> {
+    /// Of the links to a peer, one `reports_state`, and thereby stands for all.
+    fn create_owner(&self, profile: Profile, reports_state: bool) -> Arc<LinkOwner> {
+        let Self { config, process, sink, bulk_mailbox, .. } = *self;
+        let (dial_requests, groups) = (self.dial_requests.clone(), self.groups.clone());
+        let (sink, bulk_mailbox, own_id) = (sink.clone(), bulk_mailbox.clone(), config.replica_id);
+        let handle_event = move |link, event: LinkEvent<'_>| {
+            if profile == Profile::ClientAcceptor {
+                return sink(convert_client_event(ConnectionId(link), event));
+            }
+            let replica = ReplicaId(link as u8);
+            if let LinkEvent::Disconnected(ConnectionError::OwnKeyRevoked { epoch }) = event {
+                sink(ReplicaEvent::KeyRevoked(epoch));
+            }
+            match event {
+                LinkEvent::Messages(_, batch) => match &groups {
+                    Some(groups) => groups.deliver_messages(replica, batch),
+                    None => sink(ReplicaEvent::ReplicaMessages(replica, batch)),
+                },
+                LinkEvent::Silent | LinkEvent::DataArriving | LinkEvent::RequestInTransit => {}
+                LinkEvent::DialRequested { address, has_new_key } => lock_requests(&dial_requests)
+                    .record_request(Instant::now(), replica, address, has_new_key),
+                LinkEvent::RemovalNotification(epoch) => {
+                    sink(ReplicaEvent::RemovalNotification(epoch))
+                }
+                LinkEvent::CrashNotice(boot_id) => sink(ReplicaEvent::CrashNotice(boot_id)),
+                LinkEvent::Refused(address, error) => {
+                    sink(ReplicaEvent::ReplicaRefused(address, error))
+                }
+                LinkEvent::Disconnected(error) if replica == own_id => {
+                    bulk_mailbox.push_command(Command::RemoveLink(link));
+                    if error == ConnectionError::DuplicateReplica {
+                        sink(ReplicaEvent::ReplicaDisconnected(replica, error));
+                    }
+                }
+                _ if !reports_state => {}
+                LinkEvent::Connected(..) => {
+                    // The peer may have restarted, which an idle bulk connection has not noticed.
+                    bulk_mailbox.push_command(Command::ProbeLink(link));
+                    lock_requests(&dial_requests).set_connected(replica, true);
+                    sink(ReplicaEvent::ReplicaConnected(replica));
+                }
+                LinkEvent::Disconnected(error) => {
+                    lock_requests(&dial_requests).set_connected(replica, false);
+                    sink(ReplicaEvent::ReplicaDisconnected(replica, error))
+                }
+            }
+        };
+        let (cluster_id, credentials) = (config.cluster_id, config.credentials.clone());
+        Arc::new(LinkOwner {
+            cluster_id,
+            process: Some(process),
+            groups: self.groups.clone(),
+            awaits_first_view: self.awaits_first_view.clone(),
+            credentials,
+            replica_keys: config.replica_keys.clone(),
+            uplink: self.uplink.clone(),
+            sink: Box::new(handle_event),
+        })
+    }
+}
+
+pub(crate) fn convert_client_event(connection: ConnectionId, event: LinkEvent<'_>) -> ReplicaEvent {
     match event {
         LinkEvent::Messages(identity, batch) => {
             ReplicaEvent::ClientMessages(ClientAddress { connection, identity }, batch)

@@ -1,0 +1,198 @@
+//! One group's share of a [`NodeTransport`].
+//!
+//! A message between nodes names its group in its header. A client's connection belongs to the group that its hello
+//! names. Messages for a group that does not run are dropped at once, so they hold none of a shared connection's credit.
+
+use std::ops::Deref;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, PoisonError, RwLock};
+
+use foldhash::HashMap;
+use vsrlog_format::message::Message;
+use vsrlog_format::types::{ClusterId, ConnectionId, ReplicaId, StateMachineName};
+
+use crate::connection::MessageBatch;
+use crate::error::TransportError;
+use crate::link::{LinkOwner, ReplicaProcess};
+use crate::mailbox::{Command, PendingSends};
+use crate::node::{
+    NodeTransport, ReplicaEvent, ReplicaTransportConfig, Sink, convert_client_event,
+};
+use crate::peer_loop::PeerLoop;
+use crate::waker::Waker;
+
+struct Group {
+    sink: Sink,
+    client_owner: Arc<LinkOwner>,
+}
+
+/// The groups that run on a node.
+#[derive(Default)]
+pub(crate) struct GroupTable(RwLock<HashMap<ClusterId, Group>>);
+
+impl GroupTable {
+    pub(crate) fn find_client_owner(&self, group_id: ClusterId) -> Option<Arc<LinkOwner>> {
+        let groups = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        groups.get(&group_id).map(|group| group.client_owner.clone())
+    }
+
+    pub(crate) fn deliver_messages(&self, sender: ReplicaId, batch: MessageBatch) {
+        let groups = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        if let Some(group) = groups.get(&batch.get_cluster_id()) {
+            (group.sink)(ReplicaEvent::ReplicaMessages(sender, batch));
+        }
+    }
+}
+
+/// Sends the messages of one group. It keeps its [`NodeTransport`] running, and dereferences to it.
+pub struct ReplicaTransport {
+    node: Arc<NodeTransport>,
+    /// Has the group's id. For the sole group of a node, it is an owner of the node.
+    owner: Arc<LinkOwner>,
+    loop_index: usize,
+}
+
+impl ReplicaTransport {
+    /// Binds the port and starts the threads of a node whose sole group is `config.cluster_id`. They and the returned
+    /// loop call `sink` concurrently; it must not block. `waker` becomes that of the loop, and the accepting threads
+    /// share its polling window.
+    pub fn start(
+        config: ReplicaTransportConfig,
+        waker: Waker,
+        sink: impl Fn(ReplicaEvent) + Send + Sync + 'static,
+    ) -> Result<(Self, PeerLoop), TransportError> {
+        let (node, mut peer_loops) =
+            NodeTransport::start_with_groups(config, &[waker], Arc::new(sink), None)?;
+        let owner = node.bulk_owner.clone();
+        Ok((Self { node, owner, loop_index: 0 }, peer_loops.remove(0)))
+    }
+
+    /// Adds a group to `node`, which [`NodeTransport::start`] has returned. Until [`Self::close_group`] or the drop of
+    /// the result, `sink` gets the group's messages and the events of its clients. It must not block.
+    pub fn open_group(
+        node: &Arc<NodeTransport>,
+        group_id: ClusterId,
+        state_machine: StateMachineName,
+        sink: impl Fn(ReplicaEvent) + Send + Sync + 'static,
+    ) -> Result<Self, TransportError> {
+        let node_owner = &node.bulk_owner;
+        let Some(table) = node_owner.groups.as_ref().filter(|_| group_id != node_owner.cluster_id)
+        else {
+            let message =
+                format!("group {group_id} has the id of the nodes, or the node is for one group");
+            return Err(TransportError::InvalidConfig(message));
+        };
+        let sink: Sink = Arc::new(sink);
+        let client_sink = sink.clone();
+        let owner = Arc::new(LinkOwner {
+            cluster_id: group_id,
+            groups: None,
+            process: node_owner.process.map(|process| ReplicaProcess { state_machine, ..process }),
+            awaits_first_view: Arc::default(),
+            credentials: node_owner.credentials.clone(),
+            replica_keys: node_owner.replica_keys.clone(),
+            uplink: node_owner.uplink.clone(),
+            sink: Box::new(move |link, event| {
+                client_sink(convert_client_event(ConnectionId(link), event))
+            }),
+        });
+        let mut groups = table.0.write().unwrap_or_else(PoisonError::into_inner);
+        if groups.contains_key(&group_id) {
+            return Err(TransportError::DuplicateGroup(group_id));
+        }
+        groups.insert(group_id, Group { sink, client_owner: owner.clone() });
+        Ok(Self { node: node.clone(), owner, loop_index: node.select_loop(group_id) })
+    }
+
+    /// Undoes [`Self::open_group`], and disconnects the group's clients. It does nothing for the sole group of a node.
+    pub fn close_group(&self) {
+        let (Some(table), group_id) = (&self.node.bulk_owner.groups, self.owner.cluster_id) else {
+            return;
+        };
+        let mut groups = table.0.write().unwrap_or_else(PoisonError::into_inner);
+        // The id may already belong to a successor. The lock puts the commands before any client of a later one.
+        if groups.get(&group_id).is_some_and(|group| Arc::ptr_eq(&group.client_owner, &self.owner))
+        {
+            groups.remove(&group_id);
+            for mailbox in self.node.get_client_mailboxes() {
+                mailbox.push_command(Command::CloseGroup(group_id));
+            }
+        }
+    }
+
+    /// Returns the transport of the group's node.
+    pub fn get_node(&self) -> &Arc<NodeTransport> {
+        &self.node
+    }
+
+    /// Returns whether the node has no other group. Its peers and their keys then follow this group's membership.
+    pub fn is_sole_group(&self) -> bool {
+        self.node.bulk_owner.groups.is_none()
+    }
+
+    /// Queues `message` for the next hop `replica`. Never blocks. The message is dropped if the
+    /// replica is not connected or the queue of its traffic class is full.
+    pub fn send_to_replica(&self, replica: ReplicaId, message: Message) {
+        let mailbox =
+            self.find_peer_mailbox(self.loop_index, replica, message.payload.get_traffic_class());
+        let command = Command::SendForGroup(replica.0.into(), self.owner.cluster_id, message);
+        self.queue_command(mailbox, command, &mut PendingSends::default());
+    }
+
+    /// Queues `message` for a client. Never blocks. The message is dropped if the connection has
+    /// ended. A client whose queue is full is disconnected.
+    pub fn send_to_client(&self, connection: ConnectionId, message: Message) {
+        self.queue_for_client(connection, message, &mut PendingSends::default());
+    }
+
+    /// Like [`Self::send_to_client`], but the message may wait until `pending` is dropped.
+    pub fn queue_for_client(
+        &self,
+        connection: ConnectionId,
+        message: Message,
+        pending: &mut PendingSends,
+    ) {
+        let command = Command::Send(connection.0, message);
+        self.queue_command(self.find_client_mailbox(connection), command, pending);
+    }
+
+    /// Like [`Self::queue_for_client`] for a message of [`TrafficClass::Responses`]. It drops `guard` when the
+    /// client has acknowledged the whole message, or the message is discarded.
+    pub fn queue_response(
+        &self,
+        connection: ConnectionId,
+        message: Message,
+        guard: impl Send + 'static,
+        pending: &mut PendingSends,
+    ) {
+        let command = Command::SendResponse(connection.0, message, Box::new(guard));
+        self.queue_command(self.find_client_mailbox(connection), command, pending);
+    }
+
+    /// Queues `message` for every connected client of the group. Never blocks.
+    pub fn send_to_all_clients(&self, message: Message) {
+        for mailbox in self.get_client_mailboxes() {
+            let command = Command::SendToAll(self.owner.cluster_id, message.clone());
+            self.queue_command(Some(mailbox), command, &mut PendingSends::default());
+        }
+    }
+
+    /// Makes later [formation requests](crate::send_formation_request) learn that the cluster has started a view.
+    pub fn record_started_view(&self) {
+        self.owner.awaits_first_view.store(false, Ordering::Relaxed);
+    }
+}
+
+impl Deref for ReplicaTransport {
+    type Target = NodeTransport;
+
+    fn deref(&self) -> &NodeTransport {
+        &self.node
+    }
+}
+
+impl Drop for ReplicaTransport {
+    fn drop(&mut self) {
+        self.close_group();
+    }
+}

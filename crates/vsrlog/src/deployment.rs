@@ -1,0 +1,63 @@
+//! Creates a deployment, which is a set of [nodes](crate::node::Node), and the initial directories of its groups.
+
+use std::fs;
+use std::path::Path;
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use vsrlog_format::types::{ClusterId, ReplicaId};
+
+use crate::config::{Config, ConfigError, ReplicaLocation};
+use crate::create::{
+    CreateError, create_files, create_io_error, format_initial_directory, sync_directory,
+};
+
+/// Like [`create_cluster`](crate::create_cluster), for nodes. It creates no data directories, and the configuration has
+/// the slower timers and the smaller files and caches with which a node can afford a thousand groups.
+pub fn create_deployment(
+    directory: impl AsRef<Path>,
+    locations: &[ReplicaLocation],
+) -> Result<Config, CreateError> {
+    create_files(ClusterId::UNASSIGNED, directory.as_ref(), locations, 1, |config| {
+        config.cluster_id = generate_group_id();
+        let Config { protocol, storage, .. } = config;
+        (protocol.heartbeat_interval_ms, protocol.suspicion_timeout_ms) = (100, 1_500);
+        protocol.lag_timeout_ms = 3_000;
+        protocol.log_cache_bytes = 4 << 20;
+        (storage.segment_size_mib, storage.spare_segment_count) = (1, 1);
+        (storage.checkpoint_interval_mib, storage.log_retention_mib) = (Some(32), 16);
+        Ok(())
+    })
+}
+
+/// Returns a random id for a new group. Store it, because it is the group's only name.
+pub fn generate_group_id() -> ClusterId {
+    crate::random::generate_unique_number().into()
+}
+
+/// Creates the initial data directory of the new group `group_config` for its member `node`, on that node's machine.
+/// It fails if the directory exists, and a crash leaves either a whole one or none.
+///
+/// Call it only while creating the group, and once for each member: **never because the directory is missing.** A replica
+/// that started from a second initial directory would vote as if it had never acknowledged anything. A replacement
+/// starts without a directory, and copies the state from its peers.
+pub fn format_group(group_config: &Config, node: ReplicaId) -> Result<(), CreateError> {
+    group_config.check_cluster_id()?;
+    if !group_config.to_membership()?.contains(node) {
+        return Err(
+            ConfigError::InvalidValue(format!("node {node} is no member of the group")).into()
+        );
+    }
+    let path = &group_config.replicas[node.to_index()].data_directory;
+    let parent = path.parent().unwrap_or(path);
+    vsrlog_storage::create_directory(parent, 0o777).map_err(create_io_error(parent))?;
+    let partial_path = path.with_extension(format!("partial-{:016x}", rand::random::<u64>()));
+    let result = format_initial_directory(group_config, node, &partial_path).and_then(|()| {
+        renameat_with(CWD, &partial_path, CWD, path, RenameFlags::NOREPLACE)
+            .map_err(|error| create_io_error(path)(error.into()))
+    });
+    if result.is_err() {
+        // The first error is the one to report.
+        let _ = fs::remove_dir_all(&partial_path);
+    }
+    result.and_then(|()| sync_directory(parent))
+}
