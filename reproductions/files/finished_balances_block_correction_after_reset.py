@@ -15,7 +15,9 @@ def main() -> str:
         ledger.import_text("balances", f"account,balance\n2,5\n{account_id},7\n", *OPTIONS)
     ledger.move_time(0)
     ledger.upgrade_replicas()
-    result = ledger.import_text("balances", "account,balance\n2,5\n3,7\n", *OPTIONS)
+    result = ledger.import_text(
+        "balances", "account,balance\n2,5\n3,7\n", *OPTIONS, "--control-sum", 12
+    )
     if result.returncode != 0:
         report_failure(result.stderr)
     assert ledger.get_balances(2, 3) == [5, 7]

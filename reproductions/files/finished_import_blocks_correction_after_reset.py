@@ -13,7 +13,8 @@ def main():
         ledger.import_text("transfers", f"from,to,amount\n1,2,5\n1,{payee},7\n", "--name", "rent")
     ledger.move_time(0)
     ledger.upgrade_replicas()
-    result = ledger.import_text("transfers", "from,to,amount\n1,2,5\n1,3,7\n", "--name", "rent")
+    text = "from,to,amount\n1,2,5\n1,3,7\n"
+    result = ledger.import_text("transfers", text, "--name", "rent", "--control-sum", 12)
     if result.returncode != 0:
         report_failure(result.stderr)
     assert ledger.get_balances(2, 3) == [5, 7]

@@ -32,7 +32,7 @@ def main() -> str:
     if exit_code != 0:
         report_setup_error(f"`balance` does not accept the configuration: {output}")
     path = ledger.write_file("payroll.csv", "from,to,amount\n1,2,5\n")
-    arguments = ("import", "transfers", path, "--name", "payroll")
+    arguments = ("import", "transfers", path, "--name", "payroll", "--control-sum", 5)
     exit_code, output = run_with_config_text(ledger, text, *arguments)
     if exit_code != 0:
         report_failure(f"expected exit code 0, as for `balance`; got {exit_code}: {output}")

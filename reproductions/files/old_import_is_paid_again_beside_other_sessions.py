@@ -32,7 +32,10 @@ def main():
         ).start()
     try:
         for repetition in range(1, REPETITION_COUNT + 1):
-            result = ledger.import_text("transfers", TEXT, "--name", "payroll")
+            result = ledger.import_text(
+                "transfers", TEXT, "--name", "payroll", "--control-sum", 300
+            )
+            check_success(result)
             balances = ledger.get_balances(2, 3)
             if balances != [100, 200]:
                 report_failure(

@@ -1,6 +1,6 @@
 """An export that is resumed from its last line, as docs/ledger.md describes, must skip no transfer.
 
-An import commits three ops of 8,000 transfers. A first export ends within an op. A second one gets the `op`, the `item_index` and the
+An import commits twelve ops of up to 2,048 transfers. A first export ends within an op. A second one gets the `op`, the `item_index` and the
 `timestamp_ns` of the last whole line in the output file. Expected: the file then has all 24,000 transfers.
 
 TRIGGER=pipeline (default): Ctrl-C ends `export --follow | CONSUMER`, whose consumer appends each line to the file.
@@ -62,7 +62,7 @@ def export_to_consumer(ledger):
 def main():
     ledger = Ledger([1, 2])
     path = ledger.write_file("payroll.csv", "from,to,amount\n" + "1,2,5\n" * TRANSFER_COUNT)
-    ledger.run_checked("import", "transfers", path, "--name", "payroll")
+    ledger.run_checked("import", "transfers", path, "--name", "payroll", "--no-control-sum")
     is_full_disk = TRIGGER == "full_disk" and not IS_CONTROL
     path = export_to_full_disk(ledger) if is_full_disk else export_to_consumer(ledger)
     with open(path) as file:

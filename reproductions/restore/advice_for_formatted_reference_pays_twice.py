@@ -12,9 +12,9 @@ def run_scenario(work_directory):
     cluster = create_cluster(work_directory / "c", "fernhollow", "e037aad9")
     path = work_directory / "rows.csv"
 
-    def import_transfer(name, reference):
+    def import_transfer(name, reference, *options):
         path.write_text(f"from,to,amount,unique_reference\n1,2,500,{reference}\n")
-        result = cluster.run_command("import", "transfers", path, "--name", name)
+        result = cluster.run_command("import", "transfers", path, "--name", name, *options)
         print(result.stdout, result.stderr)
         return result
 
@@ -28,9 +28,11 @@ def run_scenario(work_directory):
     cluster.use_current_release()
     cluster.start_replicas(0)
     cluster.wait_until_ready()
-    result = import_transfer("tuesday", REFERENCE)
+    result = import_transfer("tuesday", REFERENCE, "--control-sum", 500)
     if "write only its digits" in result.stderr and "earlier" not in result.stderr:
-        result = import_transfer("tuesday", "4711")
+        result = import_transfer("tuesday", "4711", "--control-sum", 500)
+    elif "--literal-references" in result.stderr:
+        result = import_transfer("tuesday", REFERENCE, "--control-sum", 500, "--literal-references")
     if "Imported 1 rows" in result.stdout:
         raise ProductFault(f"the row with unique_reference {REFERENCE} is paid twice")
 

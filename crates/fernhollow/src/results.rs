@@ -69,6 +69,11 @@ define_codes! {
             "reference_age_s is zero, or max_reference_count exceeds 2147483648";
         GuardFailed = 13, "guard_failed",
             "the account required_id of the guard does not exist, the account forbidden_id exists, or the limits are not the expected ones";
+        JobChanged = 14, "job_changed",
+            "the import job is running, or its run count, its row count or the markers of an earlier release do not permit this commit";
+        UploadMismatch = 15, "upload_mismatch",
+            "the staged rows have expired, are not in order, or lack the count, the sum or the hash of the commit";
+        TooManyUploads = 16, "too_many_uploads", "256 imports are already staging or running";
     }
 }
 
@@ -131,7 +136,7 @@ define_codes! {
         IdHistoryDeleted = 15, "id_history_deleted",
             "the id is outside the id window, and the history that would show an earlier attempt is deleted";
         IdReserved = 16, "id_reserved",
-            "the id has the form that the ledger gives to the release of an expired hold";
+            "the id has the form that the ledger gives to the release of an expired hold, or to a row of an import";
         FlagsAreMutuallyExclusive = 17, "flags_are_mutually_exclusive",
             "the flags cannot be combined, or keep_open lacks post_pending";
         InvalidPendingId = 18, "invalid_pending_id",
@@ -164,6 +169,8 @@ define_codes! {
             "the ledger has max_reference_count unique references";
         MemoryLimitReached = 32, "memory_limit_reached",
             "a replica has no memory for the hold or the unique reference of this transfer or its chain; the id stays undecided";
+        AccountHasTransfers = 33, "account_has_transfers",
+            "an import books an opening balance to an account that already has a transfer";
     }
 }
 
@@ -180,6 +187,7 @@ impl TransferResult {
                 | Self::IdHistoryDeleted
                 | Self::IdReserved
                 | Self::MemoryLimitReached
+                | Self::AccountHasTransfers
         )
     }
 }

@@ -208,6 +208,7 @@ class TransferResult(IntEnum):
     HOLD_LIMIT_REACHED = 30
     REFERENCE_LIMIT_REACHED = 31
     MEMORY_LIMIT_REACHED = 32
+    ACCOUNT_HAS_TRANSFERS = 33
 
 
 class AccountState(NamedTuple):

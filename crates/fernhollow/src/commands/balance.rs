@@ -8,7 +8,7 @@ use vsrlog_cli::ClientArguments;
 use super::output::{Cell, Format, FormatArguments, RowWriter, format_flags};
 use super::{parse_id, parse_time, run_with_ledger};
 
-const ACCOUNT_COLUMNS: &[&str] = &[
+pub(super) const ACCOUNT_COLUMNS: &[&str] = &[
     "account",
     "ledger",
     "debits",

@@ -131,6 +131,7 @@ fn select_indexes(
 
 pub(super) struct TableExecutor<'a> {
     context: &'a ApplyContext,
+    permissions: Permissions,
     batch: &'a TransferBatch,
     fields: &'a FieldTable,
     totals: &'a mut TotalTable,
@@ -190,6 +191,7 @@ impl<'a> TableExecutor<'a> {
         effects.resize(batch.items.len(), Effect::default());
         Self {
             context,
+            permissions: Permissions::default(),
             batch,
             fields,
             totals,
@@ -199,6 +201,10 @@ impl<'a> TableExecutor<'a> {
             reversals: Vec::new(),
             prefetched_end: 0,
         }
+    }
+
+    pub(super) fn with_permissions(self, permissions: Permissions) -> Self {
+        Self { permissions, ..self }
     }
 
     /// Overlaps the cache misses of the transfers at `indexes`. That needs short loops with predictable branches.
@@ -382,7 +388,7 @@ impl<'a> TableExecutor<'a> {
             self.compute_headroom(&status, side, status.controls.overdraft_limit)
                 >= Some(amount.into())
                 || transfer.has_flag(Transfer::ALLOW_OVERDRAFT)
-                    && Permissions::from_context(self.context).permits_overdraft(
+                    && self.permissions.permits_overdraft(
                         self.fields.get_fields(rows[side]).flags,
                         status.controls,
                     )

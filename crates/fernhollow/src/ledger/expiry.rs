@@ -8,11 +8,33 @@ use vsrlog::ApplyContext;
 use super::Ledger;
 use super::history::{RecordDetails, RecordExtras, TransferRecord};
 use super::tables::OpenHold;
-use crate::records::{Transfer, compose_expiry_id};
+use crate::records::{Transfer, compose_generated_id};
 use crate::results::TransferResult;
-use crate::wire::MAX_BATCH_SIZE;
+use crate::wire::{LedgerTime, MAX_BATCH_SIZE};
 
 impl Ledger {
+    /// Returns the number of the next id that the ledger generates.
+    pub(super) fn count_generated_ids(&self) -> u64 {
+        self.tables.expired_hold_count + self.jobs.count_transfers()
+    }
+
+    /// Begins a timer's write of up to `count` transfers, and returns the time for their ids.
+    ///
+    /// While the window is empty it returns `None`, and the timer repeats. No request can use the funds either.
+    pub(super) fn begin_generated_transfers(
+        &mut self,
+        context: &ApplyContext,
+        count: usize,
+    ) -> Option<u64> {
+        self.begin_write(context);
+        self.tables.select_hold_merges(context);
+        let window_move = self.plan_window_move(context, count);
+        self.history.move_window(&window_move);
+        let LedgerTime { window_start_ms, window_end_ms, .. } = self.get_time();
+        (window_start_ms <= window_end_ms)
+            .then(|| window_move.now_ms.clamp(window_start_ms, window_end_ms))
+    }
+
     /// Releases as many of the expired holds as a batch has transfers, ordered by deadline and then by id.
     pub(super) fn release_expired_holds(&mut self, context: &ApplyContext) {
         let holds = &self.tables.holds;
@@ -23,16 +45,10 @@ impl Ledger {
         if expired_holds.is_empty() {
             return;
         }
-        self.begin_write(context);
-        self.tables.select_hold_merges(context);
-        let window_move = self.plan_window_move(context, expired_holds.len());
-        self.history.move_window(&window_move);
-        let time = self.get_time();
-        // While the window is empty, no transfer can use the funds either. The timer repeats.
-        if time.window_start_ms > time.window_end_ms {
+        let Some(id_time_ms) = self.begin_generated_transfers(context, expired_holds.len()) else {
             return;
-        }
-        let id_time_ms = window_move.now_ms.clamp(time.window_start_ms, time.window_end_ms);
+        };
+        let (first_number, timestamp_ns) = (self.count_generated_ids(), self.counters.timestamp_ns);
         for hold in &expired_holds {
             self.tables.holds.set_hold(OpenHold::create_tombstone(hold.id));
             for (side, row) in hold.rows.into_iter().enumerate() {
@@ -40,13 +56,12 @@ impl Ledger {
             }
         }
         self.tables.holds.update_deadlines();
-        let first_number = self.tables.expired_hold_count;
         self.tables.expired_hold_count += expired_holds.len() as u64;
         self.size_estimate.add_extended_count(expired_holds.len());
         let records = (0..).zip(&expired_holds).map(|(item_index, hold)| TransferRecord {
-            id: compose_expiry_id(id_time_ms, first_number + u64::from(item_index)),
+            id: compose_generated_id(id_time_ms, first_number + u64::from(item_index)),
             op: context.op.0,
-            timestamp_ns: time.timestamp_ns,
+            timestamp_ns,
             amount: hold.remaining_amount,
             rows: hold.rows,
             item_index,

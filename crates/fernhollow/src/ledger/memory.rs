@@ -16,6 +16,7 @@ use zerocopy::Unalign;
 
 use super::tables::Tables;
 use crate::records::{Account, AccountControls, AccountUpdate, Transfer};
+use crate::wire::jobs::{JobPart, JobWrite};
 use crate::wire::{PackedTransfers, Write, count_plain_transfers};
 
 /// An account's part of the hash table, and its totals.
@@ -37,6 +38,20 @@ const BYTES_PER_STATUS: u64 = 300;
 const BYTES_PER_REFERENCE: u64 = 64;
 /// A change of a hold or of a status in its log, and the key by which a checkpoint sorts it.
 const BYTES_PER_CHANGE: u64 = 100;
+
+/// Its status, and its entries in the list and the map of jobs.
+pub(super) const BYTES_PER_JOB: u64 = 600;
+/// With its share of the allocation and the entry of its page.
+pub(super) const BYTES_PER_SPAN: u64 = 32;
+
+/// A timer cannot be refused, so a staged part also reserves what its execution can add.
+pub(super) fn compute_part_bytes(part: &JobPart<'_>) -> u64 {
+    let reference_count =
+        part.transfers.iter_flags().filter(|flags| flags & Transfer::UNIQUE_REFERENCE != 0).count();
+    part.bytes.len() as u64
+        + part.transfers.count_transfers() as u64 * BYTES_PER_SPAN
+        + reference_count as u64 * BYTES_PER_REFERENCE
+}
 
 pub(super) fn compute_table_bytes(tables: &Tables) -> u64 {
     tables.holds.count_holds() * BYTES_PER_HOLD
@@ -69,6 +84,8 @@ pub(super) fn estimate_request_memory(request: &[u8]) -> RequestMemory {
             return RequestMemory { unsaved_bytes: item.len() as u64, ..RequestMemory::default() };
         }
         Ok(Write::UpdateAccounts(updates)) => return estimate_update_memory(updates),
+        Ok(Write::Job(JobWrite::Stage(_, part))) => (0, compute_part_bytes(&part)),
+        Ok(Write::Job(JobWrite::Commit(_))) => (0, BYTES_PER_JOB),
         _ => (0, 0),
     };
     RequestMemory {
@@ -149,24 +166,24 @@ pub(super) struct TransientMemory {
     /// The peak of [`MemoryUse::table_bytes`] since the latest capture, and before it until that checkpoint is finished.
     /// A removed row stays in the log of changes and in the stored runs until then.
     peak_table_bytes: [u64; 2],
-    /// The number of the first expiry's record since the latest capture.
+    /// The number of the first record of a timer since the latest capture.
     first_record_number: u64,
-    /// The expiries since the latest capture, which no request's estimate includes.
-    expiry_count: u64,
+    /// The transfers of timers since the latest capture, which no request's estimate includes.
+    timer_transfer_count: u64,
 }
 
 impl TransientMemory {
-    /// Records `count` expiries, whose first record has `record_number`.
-    pub(super) fn record_expiries(&mut self, record_number: u64, count: u64) {
-        if self.expiry_count == 0 {
+    /// Records `count` transfers of a timer, whose first record has `record_number`.
+    pub(super) fn record_timer_transfers(&mut self, record_number: u64, count: u64) {
+        if self.timer_transfer_count == 0 {
             self.first_record_number = record_number;
         }
-        self.expiry_count += count;
+        self.timer_transfer_count += count;
     }
 
     pub(super) fn record_capture(&mut self) {
         self.peak_table_bytes = [0, self.peak_table_bytes[0]];
-        self.expiry_count = 0;
+        self.timer_transfer_count = 0;
     }
 
     pub(super) fn record_finished_checkpoint(&mut self) {
@@ -180,9 +197,9 @@ impl TransientMemory {
         (*current_peak).max(*captured_peak) - table_bytes
     }
 
-    /// Returns [`MemoryBudget::uncaptured_bytes`], given the number of the next record. It is zero without expiries.
+    /// Returns [`MemoryBudget::uncaptured_bytes`], given the number of the next record. It is zero without transfers of timers.
     pub(super) fn compute_uncaptured_bytes(&self, next_record_number: u64) -> u64 {
-        match self.expiry_count {
+        match self.timer_transfer_count {
             0 => 0,
             count => {
                 (next_record_number - self.first_record_number) * BYTES_PER_RECORD
@@ -197,7 +214,7 @@ pub(super) struct MemoryUse {
     pub(super) account_count: usize,
     /// The records for which memory is allocated. Only a restore frees it, or a checkpoint after an excess.
     pub(super) record_capacity: usize,
-    /// That of holds, references, statuses and user data.
+    /// That of holds, references, statuses, user data and import jobs.
     pub(super) table_bytes: u64,
     /// What removed rows of those may still occupy. New rows reuse it, but records cannot.
     pub(super) removed_bytes: u64,

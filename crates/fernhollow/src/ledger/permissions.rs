@@ -17,7 +17,7 @@ pub(super) fn get_rule_version(context: &ApplyContext) -> u32 {
 }
 
 /// What the caller of a request may do beyond an ordinary client.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Permissions {
     /// Whether it may exceed or raise the limit of any account, and let other clients do so.
     pub(super) may_override_limits: bool,

@@ -8,6 +8,7 @@ pub mod accounts;
 mod column;
 pub mod history;
 mod items;
+pub mod jobs;
 pub mod old_index;
 mod transfers;
 
@@ -20,6 +21,7 @@ use self::column::{
 };
 use self::history::{HistoryQuery, HistoryWrite, decode_single_item};
 pub use self::items::ReplyItem;
+use self::jobs::{JobQuery, JobWrite};
 pub use self::transfers::PackedTransfers;
 pub(crate) use self::transfers::TransferItem;
 use crate::formats::{FIFTH_FORMAT, FIRST_FORMAT, SECOND_VERSION, SIXTH_FORMAT, THIRD_VERSION};
@@ -110,6 +112,16 @@ pub enum Operation {
     /// A read whose item is a [`HoldSearch`]. Its reply has [`Hold`]s, followed by the next bucket as a
     /// u64, which is 0 after the last one.
     ListHolds = 33,
+    /// A write whose item is the id of an upload, followed by a whole [`Operation::CreateTransfers`] request of
+    /// [rows](jobs::JobRow).
+    StageRows = 34,
+    /// A write whose item is a [`JobCommit`](jobs::JobCommit).
+    CommitJob = 35,
+    /// A write whose item is the id of an upload, or the name id of a job.
+    CancelJob = 36,
+    /// A read whose item is a [`JobQuery`]. Its reply has a [`JobStatus`](jobs::JobStatus), followed by
+    /// [`ResultSpan`](jobs::ResultSpan)s.
+    ReadJob = 37,
 }
 
 define_records! {
@@ -235,7 +247,6 @@ pub(crate) fn compute_max_batch_size(max_request_bytes: usize) -> usize {
 }
 
 /// A valid request that changes the ledger.
-#[expect(clippy::large_enum_variant, reason = "it is never stored, and a box would allocate")]
 pub enum Write<'a> {
     /// Creates accounts.
     CreateAccounts(&'a [Unalign<Account>]),
@@ -253,6 +264,8 @@ pub enum Write<'a> {
     ReplaceTableLimits([TableLimits; 2]),
     /// Extends the account index by an encoded [`IndexPart`](old_index::IndexPart), which only `apply` decodes.
     StoreIndexEntries(&'a [u8]),
+    /// Stages, starts or stops an import job.
+    Job(JobWrite<'a>),
 }
 
 /// Returns whether `request` is a step of a deletion of history.
@@ -287,6 +300,11 @@ impl<'a> Write<'a> {
             && header.operation == Operation::CreateGuardedTransfers as u8
         {
             decode_guarded_transfers(&header, items).map(Self::CreateTransfers)
+        } else if is_current
+            && version >= THIRD_VERSION
+            && JobWrite::OPERATIONS.contains(&header.operation)
+        {
+            JobWrite::decode(&header, items).map(Self::Job)
         } else if header.operation == Operation::PrefetchTransfers as u8 {
             decode_batch(&header, items).map(Self::PrefetchTransfers)
         } else if is_current && header.operation == Operation::UpdateAccounts as u8 {
@@ -328,11 +346,16 @@ fn decode_guarded_transfers<'a>(
         return Err(Refusal::ItemCountOutOfRange);
     }
     let (guard, request) = Unalign::ref_from_prefix(item).map_err(|_| Refusal::MalformedItems)?;
+    Ok(decode_transfer_request(request)?.with_guard(guard))
+}
+
+/// Decodes a [`Operation::CreateTransfers`] request that is part of an item.
+pub(crate) fn decode_transfer_request(request: &[u8]) -> Result<PackedTransfers<'_>, Refusal> {
     let (header, items) = decode_request_header(request)?;
     if header.operation != Operation::CreateTransfers as u8 {
         return Err(Refusal::MalformedItems);
     }
-    Ok(decode_transfers(&header, items)?.with_guard(guard))
+    decode_transfers(&header, items)
 }
 
 /// A valid request that only reads the ledger.
@@ -342,6 +365,7 @@ pub(crate) enum Query<'a> {
     FindStoredIds(&'a [Unalign<u128>]),
     LookupHolds(&'a [Unalign<u128>]),
     ListHolds(HoldSearch),
+    ReadJob(JobQuery),
     LookupReferences(&'a [Unalign<ReferenceKey>]),
     GetSummary,
     GetTableUsage,
@@ -361,6 +385,8 @@ impl<'a> Query<'a> {
             decode_batch(&header, items).map(Self::LookupHolds)
         } else if header.operation == Operation::ListHolds as u8 {
             decode_single_item(&header, items).map(Self::ListHolds)
+        } else if header.operation == Operation::ReadJob as u8 {
+            decode_single_item(&header, items).map(Self::ReadJob)
         } else if header.operation == Operation::LookupReferences as u8 {
             decode_batch(&header, items).map(Self::LookupReferences)
         } else if header.operation == Operation::GetSummary as u8 {

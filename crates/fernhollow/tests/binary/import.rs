@@ -1,4 +1,6 @@
-//! `fernhollow import`.
+//! `fernhollow import`: its results, dry runs, result files and exports.
+
+use std::process::Stdio;
 
 use crate::fixture::{TestCluster, expect_error, expect_success};
 
@@ -28,31 +30,35 @@ impl TestCluster {
     }
 }
 
+fn start_cluster() -> (TestCluster, impl Sized) {
+    let cluster = TestCluster::create(1);
+    let processes = cluster.start_replicas();
+    (cluster, processes)
+}
+
 #[test]
 fn files_are_imported_once_as_spreadsheets_save_them() {
-    let cluster = TestCluster::create(1);
-    let _processes = cluster.start_replicas();
+    let (cluster, _processes) = start_cluster();
     let accounts = "\u{feff}Accounts of January\r\n\r\nAccount ID;Name;Flags\r\n1;Equity;\r\n2;\"Müller; A.\";debits_must_not_exceed_credits\r\n;;\r\n3;B;\r\n";
     let utf16 = Vec::from_iter(accounts.encode_utf16().flat_map(u16::to_le_bytes));
-    assert!(cluster.import_file("accounts", utf16).contains("Imported 3 rows"));
     assert!(
-        cluster
-            .import_file("accounts", cluster.run_client("export-accounts --csv"))
-            .contains("3 were imported earlier")
+        cluster.import_file("accounts --ignore-column name", utf16).contains("Imported 3 rows")
     );
+    let output = cluster.import_file("accounts", cluster.run_client("export-accounts --csv"));
+    assert!(output.contains("3 were imported earlier"));
 
-    let opening = "balances --against 1 --name opening --decimals 2";
-    cluster.import_file(opening, "account,balance\n2,(5.00)\n3,\"1,000.25\"\n");
-    cluster.expect_import_error(opening, "account,balance\n2,-6\n", "exists_with_different_fields");
+    let opening = "balances --against 1 --name opening --decimals 2 --control-sum 995.25";
+    let balances = "account,balance\n2,(5.00)\n3,\"1,000.25\"\n";
+    cluster.expect_import_error(opening, balances, "line 2 failed: exceeds_credits");
+    cluster.import_file(&format!("{opening} --operator"), balances);
+    cluster.expect_import_error(opening, "account,balance\n2,-6\n3,1001.25\n", "line 2 was paid");
     assert_eq!(["2", "3"].map(|id| cluster.get_balance(id)), [-500, 100_025]);
 
-    let (payroll, rows) = (
-        "transfers --name payroll",
-        "from\tto\tamount\tdate\n3\t2\t300\t31.01.2027\n3\t2\t300\t31.01.2027\n2\t1\t150\t\n",
-    );
+    let payroll = "transfers --name payroll --control-sum 750";
+    let rows =
+        "from\tto\tamount\tdate\n3\t2\t300\t31.01.2027\n3\t2\t300\t31.01.2027\n2\t1\t150\t\n";
     cluster.expect_import_error(payroll, &format!("{rows}\n3\t2\t1,000\t\n"), "line 6 of");
     cluster.expect_import_error(payroll, &format!("{rows}3\t2\t1\t01/02/2027\n"), "--date-order");
-    cluster.expect_import_error(payroll, "from,to,amount\n3,2,1,000\n", "it has 4 fields");
     assert_eq!(cluster.get_balance("2"), -500);
     cluster.expect_import_error(payroll, rows, "line 4 failed: exceeds_credits");
     assert_eq!(cluster.get_balance("2"), 100);
@@ -63,125 +69,108 @@ fn files_are_imported_once_as_spreadsheets_save_them() {
 }
 
 #[test]
-fn correction_of_a_declined_row_does_not_repeat_an_equal_row() {
-    let cluster = TestCluster::create(1);
-    let _processes = cluster.start_replicas();
-    cluster.import_file("accounts", "account,flags\n1,\n2,debits_must_not_exceed_credits\n3,\n");
-    let build_rows = |[first_payer, second_payer]: [u8; 2]| {
-        format!("from,to,amount\n{first_payer},3,100\n{second_payer},3,100\n1,2,900\n2,3,100\n")
-    };
-    let arguments = "transfers --name payroll";
-    cluster.expect_import_error(arguments, &build_rows([2, 2]), "2 rows failed");
-    for expected in ["Imported 2 rows; 2 were", "Imported 0 rows; 4 were"] {
-        let output = cluster.import_file(arguments, build_rows([1, 1]));
-        assert!(output.contains(expected), "{output}");
-        assert_eq!(cluster.get_balance("3"), 300);
-    }
-    // This file lacks one of the paid rows.
-    cluster.expect_import_error(arguments, &build_rows([1, 2]), "that this file lacks");
-    assert_eq!(cluster.get_balance("3"), 300);
-}
-
-#[test]
-fn repetition_executes_declined_and_new_rows_in_the_order_of_the_file() {
-    let cluster = TestCluster::create(1);
-    let _processes = cluster.start_replicas();
-    let limit = "debits_must_not_exceed_credits";
-    cluster.import_file("accounts", format!("account,flags\n1,\n2,{limit}\n3,{limit}\n4,\n"));
-    let (arguments, rows) = ("transfers --name payroll", "from,to,amount\n2,3,100\n");
-    cluster.expect_import_error(arguments, rows, "exceeds_credits");
-    cluster.run_client("transfer --from 1 --to 2 --amount 100");
-    let rows = format!("{rows}3,4,60\n2,4,100\n");
-    for _ in 0..2 {
-        cluster.expect_import_error(arguments, &rows, "line 4 failed: exceeds_credits");
-        assert_eq!(["2", "3", "4"].map(|id| cluster.get_balance(id)), [0, 40, 60]);
-    }
-}
-
-#[test]
-fn zero_balances_and_repeated_accounts_are_checked() {
-    let cluster = TestCluster::create(1);
-    let _processes = cluster.start_replicas();
+fn each_account_gets_one_opening_balance_and_zeros_are_checked() {
+    let (cluster, _processes) = start_cluster();
     cluster.expect_import_error("accounts", "account\n1\n2\n1\n", "line 2 has the same account");
     cluster.import_file("accounts", "account,ledger\n1,\n2,\n3,\n4,2\n");
-    let arguments = "balances --against 1 --name opening";
-    cluster.import_file(arguments, "account,balance\n2,5\n3,0\n");
+    let build_arguments =
+        |name: &str| format!("balances --against 1 --no-control-sum --name {name}");
+    cluster.import_file(&build_arguments("north"), "account,balance\n2,5\n3,0\n");
+    cluster.expect_import_error(
+        &build_arguments("north"),
+        "account,balance\n2,0\n3,0\n",
+        "line 2 was paid",
+    );
+    cluster.import_file(&build_arguments("north"), "account,balance\n2,5\n3,4\n");
     for (row, expected) in [
-        ("2,0", "exists_with_different_fields"),
+        ("2,5", "account_has_transfers"),
+        ("3,-5", "account_has_transfers"),
         ("9,0", "account_not_found"),
         ("4,0", "ledger_mismatch"),
     ] {
-        cluster.expect_import_error(arguments, &format!("account,balance\n{row}\n"), expected);
+        cluster.expect_import_error(
+            &build_arguments("south"),
+            &format!("account,balance\n{row}\n"),
+            expected,
+        );
     }
-    assert_eq!(cluster.get_balance("2"), 5);
+    assert_eq!(["2", "3"].map(|id| cluster.get_balance(id)), [5, 4]);
+    cluster.import_file(&build_arguments("south --allow-used-accounts"), "account,balance\n2,5\n");
+    assert_eq!(cluster.get_balance("2"), 10);
 }
 
 #[test]
-fn control_sum_detects_damage_that_leaves_valid_csv() {
-    let cluster = TestCluster::create(1);
-    let _processes = cluster.start_replicas();
-    cluster.import_file("accounts", "account\n1\n2\n");
-    let arguments = "transfers --name rent --decimals 2 --control-sum 1234.56";
-    for content in [
-        "from,to,amount\n1,2,123",
-        "from,to,amount,memo\n1,2,1,234.56\n",
-        "from,to,amount,memo\n1,2,1000,\"a\n1,2,234.56,b\"\n",
-    ] {
-        cluster.expect_import_error(arguments, content, "--control-sum is 123456");
-    }
-    cluster.import_file(arguments, "from,to,amount\n1,2,1000\n1,2,234.56");
-    cluster.import_file(
-        "balances --against 1 --name opening --control-sum -6",
-        "account,balance\n2,-6\n",
+fn dry_run_predicts_the_result_file_and_changes_nothing() {
+    let (cluster, _processes) = start_cluster();
+    cluster.create_initial_balance();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("results.csv");
+    let read_results = || {
+        Vec::from_iter(
+            std::fs::read_to_string(&path)
+                .unwrap()
+                .lines()
+                .map(|line| Vec::from_iter(line.split(',').map(str::to_owned))),
+        )
+    };
+    let accounts = "account,code\n2,7\n1,\n3,\n4,\n";
+    cluster.expect_import_error(
+        "accounts --dry-run",
+        accounts,
+        "line 2 would fail: exists_with_different_fields",
     );
-    assert_eq!(cluster.get_balance("2"), 123_450);
-}
+    assert!(
+        cluster.import_file("accounts --skip-line 2", accounts).contains("Imported 2 rows; 1 were")
+    );
+    cluster.run_client("transfer --from 2 --to 1 --amount 30 --pending --unique-reference 8");
+    cluster.run_client("update-account 4 --credits-frozen true");
+    let rows = "from,to,amount,unique_reference\n2,3,71,\n2,3,70,7\n\n1,3,1,8\n1,4,1,\n1,9,1,\n1,2,5,\n2,3,5,\nTotal,,153,\n";
+    let arguments = format!(
+        "transfers --name rent --control-sum 153 --skip-line 10 --result-file {}",
+        path.display()
+    );
+    let expected = [
+        "row,line,result",
+        "1,2,exceeds_credits",
+        "2,3,ok",
+        "3,5,duplicate_reference",
+        "4,6,credits_frozen",
+        "5,7,credit_account_not_found",
+        "6,8,ok",
+        "7,9,ok",
+        "8,10,skipped",
+    ];
 
-#[test]
-fn unclosed_quote_and_unquoted_delimiter_are_refused() {
-    let cluster = TestCluster::create(1);
-    let _processes = cluster.start_replicas();
-    cluster.import_file("accounts", "account\n1\n2\n");
-    let (arguments, header) = ("transfers --name rent --decimals 2", "from,to,amount,memo\n");
-    for (rows, expected) in [
-        ("1,2,1,\"Bonus\n1,2,2,rent\n", "quote that is not closed"),
-        ("1,2,1,\"Bonus\n1,2,2,\"rent\n1,2,4,rent\n", "quote that is not closed"),
-        ("1,2,1,rent\n1,2,1,234.56,\n", "it has 5 fields, and line 2 has 4"),
-        ("1,2,1,234.56,\n1,2,1,rent\n", "it has 5 fields, and the header has 4"),
-        ("1, 2, 2, \"\n1, 2, 4, \"\n", "quote that is not closed"),
-        ("1,2,1,Smith,\n1,2,1,rent\n", "it has 4 fields, and line 2 has 5"),
-    ] {
-        cluster.expect_import_error(arguments, &format!("{header}{rows}"), expected);
+    for (option, message, balance) in
+        [(" --dry-run", "4 rows would fail", 0), ("", "4 rows failed", 75)]
+    {
+        cluster.expect_import_error(&format!("{arguments}{option}"), rows, message);
+        assert_eq!(
+            Vec::from_iter(read_results().iter().map(|cells| cells[..3].join(","))),
+            expected
+        );
+        assert_eq!(cluster.get_balance("3"), balance);
     }
-    let rows = "1,2,1,\"a \"\"b\"\"\r\nc\",\r\n\r\n1,2,2,5\" pipe,\r\n";
-    cluster.import_file(arguments, format!("{header}{rows}"));
-    assert_eq!(cluster.get_balance("2"), 300);
-}
 
-#[test]
-fn truncated_file_and_malformed_header_are_refused() {
-    let cluster = TestCluster::create(1);
-    let _processes = cluster.start_replicas();
-    cluster.import_file("accounts", "account\n1\n2\n");
-    let arguments = "transfers --name rent --decimals 2";
-    for (content, expected) in [
-        ("from,to,amount,memo\n1,2,1000,rent\n1,2,25", "it has 3 fields, and the header has 4"),
-        ("from,to,amount,\n1,2,5,\n1,2,1,234.56\n", "it has 4 fields, and the header has 3"),
-        ("from,to,amount,\n1,2,1,234.56,\n", "it has 5 fields, and the header has 3"),
-        ("from,to,amount,memo\n1,2,12,50,\n", "it has 5 fields, and the header has 4"),
-        ("from,to,amount\n\"1\",\"2\",\"25", "quote that is not closed"),
-        ("from,to,amount,\"memo\n1,2,3,rent\n", "quote that is not closed"),
-    ] {
-        cluster.expect_import_error(arguments, content, expected);
+    let results = read_results();
+    for cells in &results[1..8] {
+        let transfer = cluster.run_client(&format!("lookup-transfer --csv {}", cells[3]));
+        assert!(transfer.contains(&format!("{},{},", cells[3], cells[2])), "{transfer}");
     }
-    cluster.import_file(arguments, "from,to,amount,memo,,\r\n1,2,1\r\n1,2,2,,,\r\n1,2,4,rent");
-    assert_eq!(cluster.get_balance("2"), 700);
+    let status =
+        cluster.run_client(&format!("import status rent --csv --result-file {}", path.display()));
+    assert_eq!(status, "state,rows,paid,paid_sum,waiting\nstopped,8,3,80,0\n");
+    assert!(
+        read_results()[..8].iter().zip(&results).all(|(stored, cells)| stored[2..] == cells[2..])
+    );
+    expect_error(&mut cluster.build_client_command("import status other"), "no import job");
+    let (mut command, file) = cluster.build_import("accounts", accounts);
+    expect_error(command.arg("--result-file").arg(file.path()), "would overwrite");
 }
 
 #[test]
-fn exported_hold_declined_transfer_and_freeze_are_refused() {
-    let cluster = TestCluster::create(1);
-    let _processes = cluster.start_replicas();
+fn exported_hold_declined_transfer_and_controls_are_refused() {
+    let (cluster, _processes) = start_cluster();
     cluster.create_initial_balance();
     cluster.run_client("transfer --from 1 --to 2 --amount 60 --pending");
     expect_error(
@@ -192,70 +181,70 @@ fn exported_hold_declined_transfer_and_freeze_are_refused() {
     let lines = Vec::from_iter(export.lines());
     let [plain, hold, declined] =
         [1, 2, 3].map(|index| format!("{}\n{}\n", lines[0], lines[index]));
-    let arguments = "transfers --name copy";
+    let arguments = "transfers --name copy --no-control-sum";
     cluster.expect_import_error(arguments, &hold, "invalid flags \"pending\"");
     cluster.expect_import_error(arguments, &declined, "declined transfer");
     cluster.import_file(arguments, plain);
     assert_eq!(cluster.get_balance("2"), 200);
 
-    cluster.run_client("update-account 2 --debits-frozen true");
-    cluster.expect_import_error(
-        "accounts",
-        &cluster.run_client("export-accounts --csv"),
-        "invalid controls",
-    );
-}
-
-#[test]
-fn repetition_with_another_notation_pays_nothing_twice() {
-    let cluster = TestCluster::create(1);
-    let _processes = cluster.start_replicas();
-    cluster.import_file("accounts", "account\n1\n2\n");
-    let content = "from; to; amount; date; reference\n1; \"2\"; 1.200; 01/02/2027; \"INV 1\"\n";
-    let arguments = "transfers --name rent --decimals 2 --decimal-mark . --date-order mdy";
-    cluster.import_file(arguments, content);
-    for (value, other_value) in
-        [("2", "1"), (".", ","), ("mdy", "dmy"), ("rent", "rent --ledger 2")]
-    {
-        let arguments = arguments.replace(value, other_value);
-        cluster.expect_import_error(&arguments, content, "differs under these options");
-    }
-    cluster.import_file(
-        "transfers --name rent --decimals 2",
-        "from,to,amount,date,reference\n1,2,1.2,2027-01-02,INV 1\n",
-    );
-    assert_eq!(cluster.get_balance("2"), 120);
-}
-
-#[test]
-fn option_that_a_repetition_adds_cannot_change_later() {
-    let cluster = TestCluster::create(1);
-    let _processes = cluster.start_replicas();
-    cluster.import_file("accounts", "account\n1\n2\n");
-    let mut content = "from;to;amount;date\n1;2;1;\n".to_owned();
-    cluster.import_file("transfers --name rent --decimals 0", &content);
-    for (row, option, other_option) in [
-        ("1;2;10;01/02/2027", "--date-order dmy", "--date-order mdy"),
-        ("1;2;2.000;", "--date-order dmy --decimal-mark .", "--date-order dmy --decimal-mark ,"),
+    for (update, expected) in [
+        ("--overdraft-limit 500 --operator", "invalid overdraft_limit"),
+        ("--debits-frozen true", "invalid controls"),
     ] {
-        content += &format!("{row}\n");
-        cluster.import_file(&format!("transfers --name rent --decimals 0 {option}"), &content);
-        let arguments = format!("transfers --name rent --decimals 0 {other_option}");
-        cluster.expect_import_error(&arguments, &content, "differs under these options");
+        cluster.run_client(&format!("update-account 2 {update}"));
+        cluster.expect_import_error(
+            "accounts",
+            &cluster.run_client("export-accounts --csv"),
+            expected,
+        );
     }
-    assert_eq!(cluster.get_balance("2"), 13);
 }
 
 #[test]
-fn spaces_before_quotes_do_not_change_a_file() {
-    let cluster = TestCluster::create(1);
+fn export_of_accounts_becomes_accounts_and_balances_without_markers() {
+    let [(source, _source_processes), (target, _target_processes)] =
+        [(); 2].map(|()| start_cluster());
+    source.create_initial_balance();
+    source.run_client("create-account 3 --no-overdraft --accepts-overdraft");
+    source.run_client("create-account 4 --ledger 4294967295");
+    let accounts = source.run_client("export-accounts --csv");
+    assert!(target.import_file("accounts", &accounts).contains("Imported 3 rows"));
+    target.import_file(
+        "balances --against 1 --name opening --control-sum 0 --row-count 4",
+        &accounts,
+    );
+    assert_eq!(target.run_client("balance --csv 1 2 3"), source.run_client("balance --csv 1 2 3"));
+}
+
+#[test]
+fn every_declined_row_is_reported_and_a_closed_pipe_stops_none() {
+    let (cluster, _processes) = start_cluster();
+    cluster.import_file("accounts", "account\n1\n2\n");
+    let arguments = "transfers --name rent --control-sum 50150";
+    let content = format!("from,to,amount\n{}{}", "1,9,1\n".repeat(150), "1,2,1\n".repeat(50_000));
+    let (mut command, _file) = cluster.build_import(arguments, &content);
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    assert_eq!(command.stdout(Stdio::null()).stderr(writer).status().unwrap().code(), Some(1));
+    assert_eq!(cluster.get_balance("2"), 50_000);
+    cluster.expect_import_error(arguments, &content, "line 151 failed");
+}
+
+#[test]
+fn file_that_exceeds_the_memory_limit_pays_nothing_and_frees_its_rows() {
+    let mut cluster = TestCluster::create(1);
+    cluster.edit_config(|config| config.storage.memory_limit_mib = Some(128));
     let _processes = cluster.start_replicas();
     cluster.import_file("accounts", "account\n1\n2\n");
-    let content = "from|to|\"amount\"|\"reference\"\n1|2|\"1,234.50\"|\"Smith, J\"\n1|2|1|\"a, \"\"b\"\" \"\n";
-    for (separator, expected) in [(", ", "Imported 2 rows"), (",", "Imported 0 rows; 2 were")] {
-        let content = content.replace('|', separator);
-        let output = cluster.import_file("transfers --name rent --decimals 2", content);
-        assert!(output.contains(expected), "{output}");
-    }
-    assert_eq!(cluster.get_balance("2"), 123_550);
+    let rows = String::from_iter((1..=600_000).map(|number| format!("1,2,{number},1\n")));
+    let content = format!("from,to,unique_reference,amount\n{rows}");
+    let arguments = "transfers --name rent --no-control-sum";
+    cluster.expect_import_error(
+        arguments,
+        &content,
+        "nothing was imported by this command: the ledger refused the rows: memory_limit_reached",
+    );
+    assert_eq!(cluster.get_balance("2"), 0);
+    cluster.import_file(arguments, &content[..content.find("1,2,100001,").unwrap()]);
+    assert_eq!(cluster.get_balance("2"), 100_000);
 }

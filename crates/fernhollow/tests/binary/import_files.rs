@@ -1,301 +1,175 @@
 //! The files that `fernhollow import` refuses as ambiguous or possibly damaged, and the similar ones that it accepts.
 
-use std::process::Stdio;
+use vsrlog::Wait;
 
+use self::Expected::{Paid, Refused};
 use crate::fixture::TestCluster;
 
-/// Checks that each file is refused with its message and pays nothing, and that each accepted file pays its amount to account 2.
-fn check_transfers(refused: &[(&str, &str, &str)], accepted: &[(&str, &str, i128)]) {
+enum Expected {
+    /// A part of the error. The ledger receives no write.
+    Refused(&'static str),
+    /// What the accounts 2 and 3 gain.
+    Paid([i128; 2]),
+}
+
+/// The id of the bug that the file has shown, the arguments, the file, and its outcome.
+#[rustfmt::skip]
+const CASES: &[(&str, &str, &str, Expected)] = &[
+    // Without a control sum, nothing shows that rows are missing.
+    ("", "transfers", "from,to,amount\n1,2,5\n", Refused("pass --no-control-sum")),
+    ("", "transfers --no-control-sum", "from,to,amount\n1,2,5\n", Paid([5, 0])),
+    ("", "transfers --control-sum 12", "from,to,amount\n1,2,5\n", Refused("add up to")),
+    ("", "transfers --control-sum 5 --row-count 2", "from,to,amount\n1,2,5\n", Refused("--row-count is 2")),
+    ("", "transfers --no-control-sum", "from,to,amount\n", Refused("no row after its header")),
+    ("", "transfers --control-sum 0", "from,to,amount\n", Paid([0, 0])),
+    ("break-import-8", "balances --against 1 --control-sum 0", "account,balance\n", Refused("--row-count")),
+    ("", "balances --against 1 --control-sum 0 --row-count 2", "account,balance\n2,5\n3,-5\n", Paid([5, -5])),
+    // Every column is read or ignored.
+    ("break-import-2", "transfers --no-control-sum", "From,To,Amount,PaymentStatus\n1,2,5,approved\n1,3,7,cancelled\n", Refused("columns that the import does not read")),
+    ("break-import-2", "transfers --no-control-sum", "From,To,Amount,State\n1,2,5,approved\n1,3,7,cancelled\n", Refused("columns that the import does not read")),
+    ("break-import-2", "transfers --no-control-sum", "From,To,Amount,Debit/Credit Indicator\n1,2,5,D\n1,3,7,C\n", Refused("columns that the import does not read")),
+    ("break-import-2", "transfers --no-control-sum", "From,To,Amount,CreditDebitIndicator\n1,2,5,D\n1,3,7,C\n", Refused("columns that the import does not read")),
+    ("break-import-2", "transfers --no-control-sum", "From,To,Amount,InstdAmtCcy\n1,2,5,EUR\n1,3,7,ISK\n", Refused("columns that the import does not read")),
+    ("break-import-2", "transfers --no-control-sum", "From,To,Amount,Valuta\n1,2,5,EUR\n1,3,7,USD\n1,3,7,PHP\n", Refused("columns that the import does not read")),
+    ("break-import-2", "balances --against 1 --no-control-sum", "Account,Balance,Type\n2,5,D\n3,7,C\n", Refused("columns that the import does not read")),
+    ("break-import-2", "balances --against 1 --no-control-sum", "Account,Balance,Type\n2,5,Dr.\n3,7,Cr.\n", Refused("columns that the import does not read")),
+    ("break-import-2", "balances --against 1 --no-control-sum", "Account,Balance,Side\n2,5,Debit\n3,7,Credit\n4,0,-\n", Refused("columns that the import does not read")),
+    ("break-import-2b", "transfers --no-control-sum", "from,to,amount,stato\n1,2,5,approvato\n1,3,7,annullato\n", Refused("--ignore-column \"stato\"")),
+    ("break6-import-6", "transfers --no-control-sum", "from,to,amount,Valuta\n1,2,500,php\n1,3,750,isk\n", Refused("columns that the import does not read")),
+    ("files-20", "transfers --no-control-sum", "from,to,amount,currency\n1,2,5000,JPY\n", Refused("columns that the import does not read")),
+    ("files-20", "transfers --no-control-sum", "from,to,amount,unique_ref\n1,3,5000,INV-7\n", Refused("columns that the import does not read")),
+    ("break-import-4", "balances --against 1 --no-control-sum", "Account,Opening Balance,Movement,Balance\n2,500,-300,200\n", Refused("\"opening_balance\"")),
+    ("break-import-4", "balances --against 1 --control-sum 500 --ignore-column movement --ignore-column balance", "Account,Opening Balance,Movement,Balance\n2,500,-300,200\n", Paid([500, 0])),
+    ("files-4", "balances --against 1 --no-control-sum --decimals 2", "ID,Account Number,Balance\n2,1001,250.10\n", Refused("have no header")),
+    ("", "accounts", "ID,Account Number\n7,1003\n", Refused("\"account_number\"")),
+    ("files-11", "transfers --control-sum 500 --ignore-column date", "Date,Value Date,From,To,Amount\n2027-01-08,2027-01-11,1,2,500\n", Paid([500, 0])),
+    ("files-11", "balances --against 1 --control-sum 500 --ignore-column id", "ID,Account,Balance\n1,3,500\n", Paid([0, 500])),
+    ("files-6", "accounts --row-count 2 --ignore-column name --ignore-column address", "account;name;address\n101;Ann Lee;1 Main St, Salem, OR\n102;Bob Roy;2 Oak St, Dover, ID\n", Paid([0, 0])),
+    ("break6-import-2", "transfers --control-sum 1250 --ignore-column country", "from,to,amount,Country\n1,2,500,CHE\n1,3,750,CHE\n", Paid([500, 750])),
+    ("", "transfers --no-control-sum --ignore-column amount", "from,to,amount,amount\n1,2,5,7\n", Refused("have no header")),
+    ("", "transfers --no-control-sum", "from,to,amount,amount\n1,2,5,7\n", Refused("two columns for amount")),
+    ("", "transfers --no-control-sum", ",from,to,amount\n0,1,2,5\n", Refused("--ignore-column 1")),
+    ("", "transfers --no-control-sum --ignore-column 1", ",from,to,amount\n0,1,2,5\n", Paid([5, 0])),
+    ("", "transfers --control-sum 1.234,50 --decimals 2 --column from=Von --column to=An --column amount=Betrag", "Von;An;Betrag\n1;2;1.234,50\n", Paid([123450, 0])),
+    ("", "transfers --no-control-sum --column reference=Zweck", "from,to,amount\n1,2,5\n", Refused("no column \"zweck\"")),
+    ("", "transfers --no-control-sum --column sum=Betrag", "from,to,amount\n1,2,5\n", Refused("the field \"sum\"")),
+    // Intact files are accepted, whatever their values resemble.
+    ("break5-2", "transfers --control-sum 7800 --decimals 2 --ignore-column centre --ignore-column tax", "from,to,amount,centre,tax\n1,3,7000,410,1330.00\n1,2,800,410,152.00\n", Paid([80000, 700000])),
+    ("break6-import-4", "transfers --control-sum 1270 --decimals 2 --ignore-column cost_center", "from,to,amount,cost_center\n1,2,500,4100\n1,3,750,4200\n1,3,20,n/a\n", Paid([50000, 77000])),
+    ("break3-clients-6", "transfers --control-sum 1250 --decimals 2 --decimal-mark . --ignore-column cost_center", "from,to,amount,cost_center\n1,2,500,4100\n1,3,750,4200\n", Paid([50000, 75000])),
+    ("break3-clients-6", "transfers --control-sum 1400 --ignore-column fee", "from,to,amount,fee\n1,2,500,0\n1,3,900,100\n", Paid([500, 900])),
+    ("break2-clients-2", "transfers --control-sum 3.750 --decimals 3 --decimal-mark . --ignore-column quantity", "from,to,amount,quantity\n1,2,1.250,3\n1,3,2.500,4\n", Paid([1250, 2500])),
+    ("break4-repairs-3", "transfers --control-sum 7050 --ignore-column department --ignore-column centre", "from,to,amount,department,centre\n1,2,50,10,100\n1,3,7000,HQ,100\n", Paid([50, 7000])),
+    ("", "transfers --control-sum 7", "Payroll,January 2027\nsep=,\n\nfrom,to,amount\n1,2,7\n", Paid([7, 0])),
+    ("", "transfers --control-sum 1235.50 --decimals 2", "from, to, \"amount\", \"reference\"\n1, 2, \"1,234.50\", \"Smith, J\"\n1, 3, 1, \"a, \"\"b\"\" \"\n", Paid([123450, 100])),
+    ("", "transfers --control-sum 3 --ignore-column memo", "from,to,amount,memo\n1,2,1,\"a \"\"b\"\"\r\nc\"\r\n\r\n1,2,2,5\" pipe", Paid([3, 0])),
+    ("", "transfers --control-sum 7", "from,to,amount,,\r\n1,2,1\r\n1,2,2,,,\r\n1,2,4", Paid([7, 0])),
+    ("", "transfers --control-sum 500", "from;to;amount;code;\n1;2;500;7;\n", Paid([500, 0])),
+    // An amount that an unquoted comma splits changes the field count or the sum.
+    ("files-18", "transfers --control-sum 1234.56 --decimals 2 --ignore-column memo", "from,to,amount,memo\n1,3,1,234.56\n", Refused("add up to")),
+    ("break-import-3", "transfers --control-sum 1239.56 --decimals 2 --ignore-column invoice", "From,To,Amount,Invoice\n1,3,5.00,77123\n1,2,1,234.56\n", Refused("add up to")),
+    ("break-import-3", "transfers --control-sum 1239 --decimals 2 --decimal-mark .", "From,To,Amount,Reference\n1,3,5,INV-7\n1,2,1,234\n", Refused("add up to")),
+    ("break-import-3", "transfers --control-sum 17,50 --decimals 2 --decimal-mark ,", "From,To,Amount,Reference\n1,3,5,INV-7\n1,2,12,50\n", Refused("add up to")),
+    ("clients2-2", "transfers --control-sum 1934,56 --decimals 2 --decimal-mark , --ignore-column memo", "from,to,amount,memo\n1,2,700,rent\n1,3,1.234,56\n", Refused("add up to")),
+    ("clients2-2", "transfers --control-sum 1934,56 --decimals 2 --ignore-column memo", "from,to,amount,memo\n1,2,700,rent\n1,3,1 234,56\n", Refused("add up to")),
+    ("clients2-2", "transfers --control-sum 1934,56 --decimals 2 --ignore-column memo", "from,to,amount,memo\n1,2,700,rent\n1,3,1\u{a0}234,56\n", Refused("add up to")),
+    ("clients2-2", "balances --against 1 --control-sum 687,50 --decimals 2 --ignore-column memo", "account,balance,memo\n2,700,rent\n3,12,50-\n", Refused("add up to")),
+    ("break2-clients-5", "balances --against 1 --control-sum 687,50 --decimals 2 --decimal-mark , --ignore-column memo", "account,balance,memo\n2,700,rent\n3,\u{2212}12,50\n", Refused("add up to")),
+    ("break2-clients-5", "balances --against 1 --control-sum 687,50 --decimals 2 --decimal-mark , --ignore-column memo", "account,balance,memo\n2,700,rent\n3,- 12,50\n", Refused("add up to")),
+    ("break2-clients-5", "balances --against 1 --control-sum 687,50 --decimals 2 --decimal-mark , --ignore-column memo", "account,balance,memo\n2,700,rent\n3,12,50 -\n", Refused("add up to")),
+    ("break2-clients-5", "balances --against 1 --control-sum 1934,56 --decimals 2 --decimal-mark , --ignore-column memo", "account,balance,memo\n2,700,rent\n3,1234,5600\n", Refused("add up to")),
+    ("break2-clients-5", "balances --against 1 --control-sum 1934,56 --decimals 2 --decimal-mark , --ignore-column memo", "account,balance,memo\n2,700,rent\n3,1'234,56\n", Refused("add up to")),
+    ("break2-clients-5", "balances --against 1 --control-sum 1934,56 --decimals 2 --decimal-mark , --ignore-column memo", "account,balance,memo\n2,700,rent\n3,1.234,56\n", Refused("add up to")),
+    ("break3-clients-3", "transfers --control-sum 100500 --decimals 2 --ignore-column memo --ignore-column note", "from,to,amount,memo,note\n1,3,500.00,rent,January\n1,2,1,00,000.00\n", Refused("add up to")),
+    ("break4-repairs-2", "transfers --control-sum 1235067.89 --decimals 2 --ignore-column memo", "from,to,amount,reference,memo\n1,3,500.00,7001,rent\n1,2,1,234,567.89\n", Refused("add up to")),
+    ("break5-1", "transfers --control-sum 1235067.89 --decimals 2 --ignore-column fee --ignore-column memo", "from,to,amount,fee,memo\n1,3,500.00,2.50,rent\n1,2,1,234,567.89\n", Refused("add up to")),
+    ("", "transfers --no-control-sum", "from,to,amount\n3,2,1,000\n", Refused("it has 4 fields, and the header has 3")),
+    ("", "transfers --no-control-sum", "from,to,amount,\n1,2,5,\n1,2,1,234\n", Refused("its field 4 has a value")),
+    // A missing or a further field moves values into other columns.
+    ("clients2-4", "transfers --no-control-sum --decimals 2 --ignore-column invoice", "from,to,amount,invoice\n1,2,5.25,7001\n1,3,7002\n1,2,6.75,7003\n", Refused("may have moved")),
+    ("break2-clients-4", "transfers --no-control-sum --decimals 2 --ignore-column invoice --ignore-column memo", "from,to,amount,invoice,memo\n1,2,5.25,7001\n1,3,7002\n", Refused("may have moved")),
+    ("break2-clients-4", "transfers --no-control-sum --decimals 2 --ignore-column invoice", "from,to,amount,invoice,\n1,2,5.25,7001,\n1,3,7002,\n", Refused("may have moved")),
+    ("break2-clients-4", "transfers --no-control-sum --decimals 2 --ignore-column invoice", "from, to, amount, invoice\n1, 2, 5.25, 7001\n1, 3, 7002\n", Refused("may have moved")),
+    ("break2-clients-4", "transfers --no-control-sum --decimals 2 --ignore-column invoice", "from,to,amount,invoice\n1,2,5.25,=\"007001\"\n1,3,=\"007002\"\n", Refused("may have moved")),
+    ("break2-clients-4", "transfers --no-control-sum --decimals 2 --ignore-column total", "from,to,amount,total\n1,2,5.25,7 001.00\n1,3,7 002.00\n", Refused("may have moved")),
+    ("clients3x-4", "transfers --control-sum 650 --ignore-column invoice", "amount,from,to,invoice\n100,1,2,7001\n250,3,4\n300,1,2,7003\n", Refused("may have moved")),
+    ("clients5-4", "transfers --no-control-sum --ignore-column memo", "\"from\"\t\"to\"\t\"amount\"\t\"memo\"\n\"1\"\t2\t3\t50000\t\n\"2\"\t2\t4\t70000\t\n", Refused("may have moved")),
+    ("clients5-4", "transfers --no-control-sum --ignore-column memo", "\"from\",\"to\",\"amount\",\"memo\"\n\"1\",2,3,50000,\n\"2\",2,4,70000,\n", Refused("may have moved")),
+    ("clients5-4", "transfers --no-control-sum --ignore-column memo", "\"from\";\"to\";\"amount\";\"memo\"\n\"1\";2;3;50000;\n\"2\";2;4;70000;\n", Refused("may have moved")),
+    ("", "transfers --control-sum 500 --assume-intact --ignore-column memo", "from;to;amount;memo\n1;2;200;rent;\n1;2;300\n", Paid([500, 0])),
+    ("files-5", "transfers --no-control-sum --decimals 2", "1,2,2500.50\n1,3,2500.50\nfrom,to,amount\n", Refused("precedes the header")),
+    ("", "transfers --control-sum 7 --skip-line 1", "1,2027,1\nfrom,to,amount\n1,2,7\n", Paid([7, 0])),
+    ("", "transfers --control-sum 7", "from,to,amount\n1,2,7\nTotal,,7\n", Refused("line 3 of")),
+    ("", "transfers --control-sum 7 --skip-line 3", "from,to,amount\n1,2,7\nTotal,,7\n", Paid([7, 0])),
+    ("", "transfers --control-sum 7 --skip-line 4", "from,to,amount\n1,2,7\n", Refused("no row of")),
+    // A file can be cut off within its last value.
+    ("files-1", "transfers --control-sum 2600.00 --decimals 2", "amount,from,to\n100.00,1,2\n2500.00,1,47", Refused("it has no line end")),
+    ("files-1", "transfers --control-sum 2600.00 --decimals 2", "from,to,amount,unique_reference\n1,2,100.00,INV-2027-0041\n1,3,2500.00,INV-2027-00", Refused("it has no line end")),
+    ("break-import-12", "transfers --control-sum 5", "from,to,amount,unique_reference\n1,2,5,=\"", Refused("it has no line end")),
+    ("break-import-12", "transfers --control-sum 5", "from,to,amount,unique_reference\n1,2,5,\"=\"", Refused("it has no line end")),
+    ("break-import-12", "transfers --control-sum 5", "from,to,amount,unique_reference\n1,2,5,\"=\"\"000125\"", Refused("it has no line end")),
+    ("files-18", "transfers --no-control-sum --decimals 2", "from,to,amount\n1,2,123", Refused("it has no line end")),
+    ("files-18", "transfers --control-sum 1234.56 --decimals 2", "from,to,amount\n1,2,123", Refused("add up to")),
+    ("break-import-8", "transfers --no-control-sum --decimals 3 --decimal-mark ,", "from;to;amount\n1;2;1.000\n1;2;7.000", Refused("it has no line end")),
+    ("", "transfers --control-sum 5", "from,to,amount,date\n1,2,5,2027-01-3", Refused("it has no line end")),
+    ("", "transfers --control-sum 5", "from,to,amount,reference\n1,2,5,", Refused("it has no line end")),
+    ("", "accounts", "account\n47", Refused("it has no line end")),
+    ("", "transfers --control-sum 5 --assume-intact", "amount,from,to\n5,1,2", Paid([5, 0])),
+    // Stray quotes can hide rows.
+    ("files-18", "transfers --no-control-sum --ignore-column memo", "from,to,amount,memo\n1,4,10,\"rent\n1,2,20,fee\n1,3,30,tax\"\n", Refused("a quoted field has several lines")),
+    ("files-18", "transfers --control-sum 60 --ignore-column memo", "from,to,amount,memo\n1,4,10,\"rent\n1,2,20,fee\n1,3,30,tax\"\n", Refused("add up to")),
+    ("break-import-8", "transfers --no-control-sum --ignore-column memo", "from,to,amount,\"memo\n1,2,5,a\"\n1,2,7,b\n", Refused("a quoted field has several lines")),
+    ("break-import-8", "transfers --control-sum 12 --ignore-column memo", "from,to,amount,\"memo\n1,2,5,a\"\n1,2,7,b\n", Refused("columns that the import does not read")),
+    ("break2-clients-6", "transfers --no-control-sum --ignore-column payee --ignore-column memo", "payee,memo,from,to,amount\nBolt,rent,1,2,5\n\"Smith, John\",\",1,3,6\nAcme,\",1,4,7\n", Refused("a quoted field has several lines")),
+    ("break2-clients-6", "transfers --control-sum 18 --ignore-column payee --ignore-column memo", "payee,memo,from,to,amount\nBolt,rent,1,2,5\n\"Smith, John\",\",1,3,6\nAcme,\",1,4,7\n", Refused("add up to")),
+    ("clients2-3", "transfers --no-control-sum --ignore-column payee --ignore-column memo", "payee,from,to,amount,memo\nBolt,1,2,5,rent\n\"Smith, John\",1,3,6,\"\nAcme,1,4,7,\"\n", Refused("a quoted field has several lines")),
+    ("clients2-3", "transfers --control-sum 18 --ignore-column payee --ignore-column memo", "payee,from,to,amount,memo\nBolt,1,2,5,rent\n\"Smith, John\",1,3,6,\"\nAcme,1,4,7,\"\n", Refused("add up to")),
+    ("", "transfers --no-control-sum --ignore-column memo", "from,to,amount,memo\n1,2,1,\"Bonus\n1,2,2,rent\n", Refused("quote that is not closed")),
+    ("", "transfers --no-control-sum --ignore-column memo", "from,to,amount,memo\n1, 2, 2, \"\n1, 2, 4, \"\n", Refused("quote that is not closed")),
+    ("", "transfers --no-control-sum --ignore-column memo", "from,to,amount\n\"1\",\"2\",\"25", Refused("quote that is not closed")),
+    // A value has one reading, or is refused.
+    ("files-3", "transfers --control-sum 4,300.00", "from,to,amount\n1,2,\"2,500.00\"\n1,3,\"1,800.00\"\n", Refused("pass --decimals")),
+    ("files-3", "transfers --control-sum 4,300.00 --decimals 2", "from,to,amount\n1,2,\"2,500.00\"\n1,3,\"1,800.00\"\n", Paid([250000, 180000])),
+    ("clients5-3", "transfers --no-control-sum", "from,to,amount,unique_reference\n1,2,500,4711.0\n", Refused("--literal-references")),
+    ("clients5-3", "transfers --no-control-sum", "from,to,amount,unique_reference\n1,2,500,\"4,711\"\n", Refused("--literal-references")),
+    ("clients5-3", "transfers --no-control-sum", "from,to,amount,unique_reference\n1,2,500,4 711\n", Refused("--literal-references")),
+    ("clients5-3", "transfers --no-control-sum", "from,to,amount,unique_reference\n1,2,500,'4711\n", Refused("--literal-references")),
+    ("clients5-3", "transfers --no-control-sum", "from,to,amount,unique_reference\n1,2,500,#4711\n", Refused("--literal-references")),
+    ("clients5-3", "transfers --no-control-sum", "from,to,amount,unique_reference\n1,2,500,4.711E3\n", Refused("--literal-references")),
+    ("clients5-3", "transfers --no-control-sum", "from,to,amount,unique_reference\n1,2,500,'INV-7\n", Refused("--literal-references")),
+    ("", "transfers --no-control-sum --literal-references", "from,to,amount,unique_reference\n1,2,500,2027-001\n", Paid([500, 0])),
+    ("", "transfers --no-control-sum", "from,to,amount,unique_reference\n1,2,5,=\"012\"\n1,2,5,INV-4711.0\n", Paid([10, 0])),
+    ("files-22", "transfers --no-control-sum", "from,to,unique_reference,amount\n1,2,INV-7,100\n1,2,INV-7,100\n", Refused("line 2 has the same unique_reference")),
+];
+
+#[test]
+fn each_file_is_paid_as_it_states_or_refused_before_any_write() {
     let cluster = TestCluster::create(1);
     let _processes = cluster.start_replicas();
-    cluster.import_file("accounts", "account\n1\n2\n23\n");
-    for (options, content, expected) in refused {
-        cluster.expect_import_error(
-            &format!("transfers --name refused {options}"),
-            content,
-            expected,
-        );
-    }
-    assert_eq!(cluster.get_balance("1"), 0);
-    for (index, (options, content, expected)) in accepted.iter().enumerate() {
-        let balance = cluster.get_balance("2");
-        cluster.import_file(&format!("transfers --name {index} {options}"), content);
-        assert_eq!(cluster.get_balance("2") - balance, *expected, "{content:?}");
-    }
-}
-
-#[test]
-fn last_line_that_may_be_cut_off_is_refused() {
-    let expected = "it has no line end";
-    check_transfers(
-        &[
-            ("--control-sum 5", "amount,from,to\n5,1,2", expected),
-            ("--control-sum 5", "from,to,amount,unique_reference\n1,2,5,INV-00", expected),
-            ("--control-sum 5", "from,to,amount,reference\n1,2,5,", expected),
-            ("--control-sum 5", "from,to,amount,unique_reference\n1,2,5,=\"", expected),
-            ("--control-sum 5", "from,to,amount,unique_reference\n1,2,5,\"=\"", expected),
-            ("--control-sum 5", "from,to,amount,unique_reference\n1,2,5,\"=\"\"012\"", expected),
-            ("", "from,to,amount,date\n1,2,5,2027-01-3", expected),
-            ("--decimals 2", "from,to,amount\n1,2,123", expected),
-            ("--decimals 3 --decimal-mark ,", "from;to;amount\n1;2;1.000\n1;2;7.000", expected),
-            ("--decimals 2", "from,to,amount\n1,2,1.00\n1,2,12.3", expected),
-            ("--decimals 2", "from;to;amount\n1;2;1.00\n1;2;1,23", expected),
-        ],
-        &[
-            ("--assume-intact", "amount,from,to\n5,1,2", 5),
-            ("", "amount,from,to\n5,1,\"2\"", 5),
-            ("", "from,to,amount,unique_reference\n1,2,5,=\"012\"", 5),
-            ("", "from,to,amount,unique_reference\n1,2,5,\"=\"\"013\"\"\"", 5),
-            ("--control-sum 5", "from,to,amount\n1,2,5", 5),
-            ("--decimals 2", "from,to,amount\n1,2,1.00\n1,2,12.30", 1_330),
-            ("", "from,to,amount,date\n1,2,5,2027-01-31", 5),
-            ("", "from,to,amount,memo\n1,2,5,rent", 5),
-        ],
-    );
-}
-
-#[test]
-fn split_amount_and_stray_quotes_are_refused() {
-    check_transfers(
-        &[
-            ("--decimals 2", "from,to,amount,memo\n1,2,1,234.56\n", "1,234.56 may be one amount"),
-            (
-                "--decimals 2",
-                "from,to,amount,memo\n1,2,7,rent\n1,2,12,50\n",
-                "line 3: 12,50 may be",
-            ),
-            ("--decimals 2", "from,to,amount,reference\n1,2,1,234.56\n", "may be one amount"),
-            (
-                "--decimals 2",
-                "from,to,amount,invoice\n1,2,5.00,77123\n1,2,1,234.56\n",
-                "line 3: 1,234.56 may be",
-            ),
-            (
-                "--decimals 2",
-                "from,to,amount,reference\n1,2,5,INV-7\n1,2,12,50\n",
-                "line 3: 12,50 may be",
-            ),
-            ("", "from,to,amount,memo\n1,2,1,\"rent\n1,2,2,tax\"\n", "lines that resemble rows"),
-            ("", "from,to,amount,\"memo\n1,2,1,tax\"\n1,2,2,\n", "lines that resemble rows"),
-            ("", "name,from,to,amount\n\"Ann,1,2,1\nBob\",1,2,2\n", "lines that resemble rows"),
-            (
-                "",
-                "name,memo,from,to,amount\n\"Lee, Ann\",\",1,2,1\nBob,\",1,2,2\n",
-                "lines that resemble rows",
-            ),
-            (
-                "",
-                "name,from,to,amount,memo\n\"Lee, Ann\",1,2,1,\"rent\nBob,1,2,2,tax\"\n",
-                "lines that resemble rows",
-            ),
-            (
-                "--decimals 2",
-                "from,to,amount,memo\n1,2,7,rent\n1,2,1234,5600\n",
-                "1234,5600 may be",
-            ),
-            (
-                "--decimals 2 --decimal-mark ,",
-                "from,to,amount,memo\n1,2,7,rent\n1,2,1234,5600\n",
-                "1234,5600 may be",
-            ),
-            ("--decimals 2", "from,to,amount,memo\n1,2,12,00\n1,2,+ 13,50\n", "+ 13,50 may be"),
-            (
-                "",
-                "from,to,amount,invoice,memo\n1,2,5,7001\n1,2,7002,rent\n",
-                "line 3: it has fewer fields",
-            ),
-            (
-                "",
-                "from,to,amount,invoice,memo\n1,2,5,7001\n1,2,7002\n",
-                "line 3: it has fewer fields",
-            ),
-            (
-                "",
-                "from,to,amount,invoice\n1,2,5,=\"07001\"\n1,2,=\"07002\"\n",
-                "line 3: it has fewer fields",
-            ),
-        ],
-        &[
-            ("--decimals 3 --decimal-mark .", "from,to,amount,quantity\n1,2,1.250,3\n", 1_250),
-            ("", "from,to,amount,fee\n1,2,5,0\n", 5),
-            ("", "from,to,amount,invoice,memo\n1,2,5,7001\n1,2,6,7002\n", 11),
-            ("--control-sum 1", "from,to,amount,memo\n1,2,1,234\n", 1),
-            ("", "from,to,amount,invoice\n1,2,1,999\n1,2,2,1000\n", 3),
-            ("", "from,to,amount,code\n1,2,1,234\n", 1),
-            ("", "from,to,amount,address\n1,2,4,\"Ann Lee\n12, Main St, 83701\"\n", 4),
-        ],
-    );
-}
-
-#[test]
-fn each_cell_of_a_split_amount_is_compared_with_its_column() {
-    let build_file = |columns: &str, [first_row, second_row]: [&str; 2]| {
-        format!("from,to,amount,{columns}\n1,2,{first_row}\n1,2,{second_row}\n")
+    cluster.import_file("accounts", "account\n1\n2\n3\n4\n");
+    let client = cluster.connect_ledger().wait();
+    let read_state = || {
+        let reply = client.lookup_accounts(&[2, 3]).wait().unwrap();
+        let states = [0, 1].map(|index| reply.results[index].unwrap());
+        (reply.time.write_op, states.map(|state| state.credits as i128 - state.debits as i128))
     };
-    let refused_files = [
-        ("reference,memo", ["500,7001,rent", "1,234,567.89"]),
-        ("reference,memo", ["500,7001,", "1,234,567.89"]),
-        ("reference,memo", ["500,7001,rent", "1,234,567"]),
-        ("code,reference", ["500,7,7001", "1,23,456.78"]),
-        ("fee,memo", ["500,2.50,rent", "1,234,567.89"]),
-        ("memo", ["500.00,rent", "1234,5600"]),
-        ("fee", ["500.00,2.50", "1,234.56"]),
-        ("centre,tax", ["500.00,410,95.00", "1,234,567.89"]),
-    ]
-    .map(|(columns, rows)| (build_file(columns, rows), format!("line 3: {} may be", rows[1])));
-    let accepted_files = [
-        ("centre,tax", ["7000,410,1330.00", "800,410,152.00"], 780_000),
-        ("centre,tax", ["7000,410,\"1,330.00\"", "800,410,152.00"], 780_000),
-        ("code,centre", ["500,100,410", "800,100,420"], 130_000),
-        ("code,reference", ["500,10,INV-7", "50,10,123"], 55_000),
-        ("tax", ["99.5,18.91", "801,152.19"], 90_050),
-        ("centre", ["500,4100", "750,4200"], 125_000),
-        ("reference", ["7.5,INV-7", "1234,5600"], 124_150),
-    ]
-    .map(|(columns, rows, expected)| (build_file(columns, rows), expected));
-    check_transfers(
-        &refused_files.each_ref().map(|(file, expected)| ("--decimals 2", &**file, &**expected)),
-        &accepted_files.each_ref().map(|(file, expected)| ("--decimals 2", &**file, *expected)),
-    );
-}
-
-#[test]
-fn amount_with_a_decimal_mark_needs_the_number_of_decimals() {
-    let content = "from,to,amount\n1,2,\"2,500.00\"\n";
-    check_transfers(
-        &[
-            ("", content, "pass --decimals"),
-            ("--control-sum 5.00", "from,to,amount\n1,2,5\n", "pass --decimals"),
-        ],
-        &[
-            ("--decimals 2", content, 250_000),
-            ("--decimals 0", content, 2_500),
-            ("", "from,to,amount\n1,2,\"2,500,000\"\n", 2_500_000),
-        ],
-    );
-}
-
-#[test]
-fn rows_above_the_header_and_a_file_without_rows_are_refused() {
-    check_transfers(
-        &[
-            ("", "1,2,5\nfrom,to,amount\n1,2,7\n", "precedes the header"),
-            ("", "from,to,amount\n", "no row after its header"),
-        ],
-        &[
-            ("", "Payroll,2027,1\nfrom,to,amount\n1,2,7\n", 7),
-            ("--control-sum 0", "from,to,amount\n", 0),
-        ],
-    );
-}
-
-#[test]
-fn unknown_column_that_may_change_a_payment_is_refused() {
-    let expected = "pass --ignore-column";
-    check_transfers(
-        &[
-            ("", "from,to,amount,Currency\n1,2,5,392\n", expected),
-            ("", "from,to,amount,Unit\n1,2,5,JPY\n", expected),
-            ("", "from,to,amount,Type\n1,2,5,Debit\n1,2,5,Credit\n", expected),
-            ("", "from,to,amount,unique_ref\n1,2,5,INV-7\n", expected),
-            ("", "from,to,amount,Payment Status\n1,2,5,cancelled\n", expected),
-            ("", "from,to,amount,PaymentStatus\n1,2,5,7\n", expected),
-            ("", "from,to,amount,State\n1,2,5,approved\n1,2,5,Cancelled\n", expected),
-            ("", "from,to,amount,CreditDebitIndicator\n1,2,5,1\n", expected),
-            ("", "from,to,amount,Valuta\n1,2,5,PHP\n1,2,5,EUR\n", expected),
-            ("", "from,to,amount,Valuta\n1,2,5,PHP\n1,2,5,\n1,2,5,ISK\n", expected),
-            ("", "from,to,amount,Side\n1,2,5,Dr.\n1,2,5,C\n1,2,5,-\n", expected),
-            ("", "from,to,amount,amount\n1,2,5,7\n", "two columns for amount"),
-        ],
-        &[
-            ("--ignore-column currency", "from,to,amount,Currency\n1,2,5,EUR\n", 5),
-            ("", "Row,from,to,amount,Payee,Memo\n1,1,2,5,Ann,credit\n2,1,2,5,Bob,rent\n", 10),
-            ("", "from,to,amount,Office\n1,2,5,MAD\n1,2,5,LHR\n1,2,5,MAD\n", 15),
-            ("", "Date,Value Date,From,To,Amount\nyesterday,2027-01-11,1,2,5\n", 5),
-        ],
-    );
-}
-
-#[test]
-fn accounts_are_read_from_the_documented_column_of_the_earliest_header() {
-    let cluster = TestCluster::create(1);
-    let _processes = cluster.start_replicas();
-    let output = cluster
-        .import_file("accounts", "account;address\n1;Salem, OR\n2;Salem, OR\n1001;Dover, ID\n");
-    assert!(output.contains("Imported 3 rows"), "{output}");
-    cluster.expect_import_error("accounts", "account\n47", "it has no line end");
-    cluster.expect_import_error("accounts", "ID,Account Number\n3,1003\n", "--ignore-column");
-    let arguments = "balances --against 1 --name opening";
-    cluster.expect_import_error(arguments, "ID,Account Number,Balance\n2,1001,5\n", "no header");
-    cluster.expect_import_error(
-        arguments,
-        "Account,Opening Balance,Balance\n2,5,3\n",
-        "two columns of amounts",
-    );
-    cluster.expect_import_error(
-        &format!("{arguments} --control-sum 0"),
-        "account,balance\n",
-        "no row after",
-    );
-    cluster.import_file(arguments, "ID,Account,Balance\n2,1001,5\n");
-    assert_eq!(["2", "1001"].map(|id| cluster.get_balance(id)), [0, 5]);
-}
-
-#[test]
-fn export_of_accounts_keeps_no_marker_and_loses_no_overdraft_limit() {
-    let [source, target] = [(); 2].map(|()| TestCluster::create(1));
-    let _processes = [source.start_replicas(), target.start_replicas()];
-    source.import_file("accounts", "account,flags\n1,\n2,debits_must_not_exceed_credits\n");
-    let (arguments, rows) = ("transfers --name rent", "from,to,amount\n1,2,5\n");
-    source.import_file(arguments, rows);
-    let accounts = source.run_client("export-accounts --csv");
-    assert!(target.import_file("accounts", &accounts).contains("Imported 2 rows"));
-    target.import_file("balances --against 1 --name opening", &accounts);
-    target.import_file(&format!("{arguments} --decimals 2"), rows);
-    assert_eq!(target.get_balance("2"), 505);
-
-    source.run_client("update-account 2 --overdraft-limit 500 --operator");
-    let accounts = source.run_client("export-accounts --csv");
-    target.expect_import_error("accounts", &accounts, "invalid overdraft_limit");
-}
-
-#[test]
-fn every_declined_row_is_reported_and_a_closed_pipe_stops_none() {
-    let cluster = TestCluster::create(1);
-    let _processes = cluster.start_replicas();
-    cluster.import_file("accounts", "account\n1\n2\n");
-    let content =
-        format!("from,to,amount,memo\n{}{}", "1,9,1,\n".repeat(150), "1,2,1,\n".repeat(50_000));
-    let (mut command, _file) = cluster.build_import("transfers --name rent", &content);
-    let (reader, writer) = std::io::pipe().unwrap();
-    drop(reader);
-    assert_eq!(command.stdout(Stdio::null()).stderr(writer).status().unwrap().code(), Some(1));
-    assert_eq!(cluster.get_balance("2"), 50_000);
-    cluster.expect_import_error("transfers --name rent", &content, "line 151 failed");
-}
-
-#[test]
-fn unique_reference_that_may_be_a_formatted_number_is_refused() {
-    let build_file = |cell: &str| format!("from,to,amount,unique_reference\n1,2,500,{cell}\n");
-    let refused_files = ["4711.0", "\"4711,00\"", "\"4,711\"", "4.711", "4 711"].map(build_file);
-    let accepted_files = ["4711", "2027.001", "47.11", "INV-4711.0", "4711-"].map(build_file);
-    let mut accepted = Vec::from_iter(accepted_files.iter().map(|file| ("", file.as_str(), 500)));
-    accepted.push(("--assume-intact", &refused_files[0], 500));
-    check_transfers(
-        &refused_files.each_ref().map(|file| ("", file.as_str(), "may be a formatted number")),
-        &accepted,
-    );
-}
-
-#[test]
-fn rows_with_a_leading_field_that_the_header_lacks_are_refused() {
-    let refused_files = ["\t", ";", ","]
-        .map(|delimiter| "from,to,amount,memo\n1,2,23,500,\n".replace(',', delimiter));
-    check_transfers(
-        &refused_files.each_ref().map(|file| ("", file.as_str(), "the header has 4")),
-        &[
-            ("", "from;to;amount;memo\n1;2;500;rent;\n", 500),
-            ("", "from;to;amount;code;\n1;2;500;7;\n", 500),
-        ],
-    );
+    for (index, (bug_id, arguments, content, expected)) in CASES.iter().enumerate() {
+        println!("{bug_id}: {arguments} {content:?}");
+        let arguments = match arguments.split(' ').next() {
+            Some("accounts") => arguments.to_string(),
+            Some("balances") => format!("{arguments} --allow-used-accounts --name {index}"),
+            _ => format!("{arguments} --name {index}"),
+        };
+        let (write_op, balances) = read_state();
+        match expected {
+            Refused(message) => {
+                cluster.expect_import_error(&arguments, content, message);
+                assert_eq!(read_state(), (write_op, balances));
+            }
+            Paid(amounts) => {
+                cluster.import_file(&arguments, content);
+                assert_eq!(read_state().1, [0, 1].map(|index| balances[index] + amounts[index]));
+            }
+        }
+    }
 }

@@ -1,4 +1,4 @@
-//! Random edits, repetitions, concurrent imports, kills, wrong clocks and deletions, compared with a model.
+//! Random edits, repetitions, concurrent imports, kills, cancellations, wrong clocks and deletions, compared with a model.
 //!
 //! Each row pays 1 to its payee, and no edit removes a row from an existing payee. So a payee's balance must never exceed
 //! the number of its rows in the latest version of the file, and must equal it once an import has succeeded.
@@ -10,12 +10,14 @@ use rustix::process::Signal;
 use vsrlog::Wait;
 
 use crate::clock_fixture::OffsetClock;
-use crate::fixture::TestCluster;
+use crate::fixture::{TestCluster, wait_until};
 use crate::import_repetitions::{DAY_S, ImportProcess};
 
 const PAYEE_COUNT: usize = 40;
 const MISSING_PAYEE: usize = PAYEE_COUNT;
 const STEP_COUNT: usize = 14;
+/// Enough for several steps of a job.
+const ROW_COUNT: usize = 9_000;
 
 #[derive(Clone, Copy)]
 struct Row {
@@ -36,7 +38,6 @@ struct Model<'a> {
     versions: Vec<Vec<Row>>,
     rows: Vec<Row>,
     paused_imports: Vec<ImportProcess>,
-    has_deleted_history: bool,
 }
 
 fn count_rows(rows: &[Row]) -> Vec<u128> {
@@ -58,18 +59,16 @@ impl Model<'_> {
             .iter()
             .map(|row| format!("1,{},1,2027-01-{:02}\n", self.first_id + row.payee, row.day));
         let content = format!("from,to,amount,value_date\n{}", String::from_iter(lines));
-        let arguments = format!("transfers --name {} --json", self.first_id);
+        let arguments = format!("transfers --name {} --no-control-sum --json", self.first_id);
         let (command, file) = self.cluster.build_import(&arguments, content);
         ImportProcess::start(self.client, (self.command_clock.attach_to(command), file))
     }
 
-    /// Returns whether the import has a result for each row, and none is unknown. It checks those results.
+    /// Returns whether the import has a result for each row. It checks those results.
     fn run_import(&mut self, rows: &[Row]) -> bool {
         let output = self.start_import(rows).resume_to_end();
         let error = String::from_utf8(output.stderr).unwrap();
-        let is_unknown = error.contains("id_history_deleted");
-        assert!(!is_unknown || self.has_deleted_history, "{error}");
-        if output.stdout.is_empty() || is_unknown {
+        if output.stdout.is_empty() {
             assert_eq!(output.status.code(), Some(1), "{error}");
             return false;
         }
@@ -91,7 +90,7 @@ impl Model<'_> {
     fn edit_file(&mut self) {
         let [index, other_index] = [(); 2].map(|()| self.random.random_range(0..self.rows.len()));
         let payee = self.random.random_range(0..PAYEE_COUNT);
-        match self.random.random_range(0..5) {
+        match self.random.random_range(0..8) {
             0 => self.rows[index].day += 1,
             1 => self.rows.insert(index, Row { payee, day: 1 }),
             2 => self.rows.swap(index, other_index),
@@ -104,7 +103,7 @@ impl Model<'_> {
     }
 
     fn run_step(&mut self) {
-        match self.random.random_range(0..20) {
+        match self.random.random_range(0..21) {
             0..6 => self.edit_file(),
             6..9 => {
                 if !self.run_import(&self.rows.clone()) {
@@ -124,11 +123,14 @@ impl Model<'_> {
                 self.command_clock.set_offset(offset_s);
             }
             18 => self.command_clock.set_offset(30 * DAY_S),
+            19 => {
+                let _process = self.start_import(&self.rows.clone());
+                self.cluster.run_client(&format!("import cancel {}", self.first_id));
+            }
             _ => {
                 let op = self.client.get_summary().wait().unwrap().time.write_op;
                 let op = op.saturating_sub(self.random.random_range(0..40)).max(1);
                 self.cluster.run_client(&format!("delete-history --before-op {op}"));
-                self.has_deleted_history = true;
             }
         }
     }
@@ -149,10 +151,17 @@ impl Model<'_> {
         self.paused_imports.iter_mut().for_each(|process| process.send_signal(Signal::CONT));
         self.paused_imports.drain(..).for_each(|process| drop(process.resume_to_end()));
         self.check_balances();
+        wait_until("no import is running", || {
+            let output = self
+                .cluster
+                .build_client_command(&format!("import status {}", self.first_id))
+                .output();
+            (!String::from_utf8(output.unwrap().stdout).unwrap().contains("running")).then_some(())
+        });
         // The version that has paid last can always be completed.
         let versions = [self.versions.clone(), vec![self.rows.clone()]].concat();
         let is_complete = versions.iter().rev().any(|rows| self.run_import(rows));
-        assert!(is_complete || self.has_deleted_history, "no version of the file can be completed");
+        assert!(is_complete, "no version of the file can be completed");
         self.check_balances();
     }
 }
@@ -162,16 +171,16 @@ impl Model<'_> {
 fn random_edits_and_faults_pay_each_row_once() {
     let seed_count = std::env::var("IMPORT_SEEDS").map_or(6, |count| count.parse().unwrap());
     for seed in 0..seed_count {
-        let (cluster, clock) = (TestCluster::create_with_small_batches(1), OffsetClock::create());
+        let (cluster, clock) = (TestCluster::create(1), OffsetClock::create());
         let _processes = clock.start_replicas(&cluster, 1);
         let (client, command_clock) = (cluster.connect_ledger().wait(), OffsetClock::create());
-        let (mut random, mut has_deleted_history) = (StdRng::seed_from_u64(seed), false);
+        let mut random = StdRng::seed_from_u64(seed);
         for first_id in [100, 200, 300] {
             println!("seed {seed}, name {first_id}");
             let ids =
                 String::from_iter((first_id..first_id + PAYEE_COUNT).map(|id| format!("{id}\n")));
             cluster.import_file("accounts", format!("account\n1\n{ids}"));
-            let rows = (0..600)
+            let rows = (0..ROW_COUNT)
                 .map(|_| Row { payee: random.random_range(0..=PAYEE_COUNT), day: 1 })
                 .collect();
             let mut model = Model {
@@ -184,10 +193,8 @@ fn random_edits_and_faults_pay_each_row_once() {
                 versions: Vec::new(),
                 rows,
                 paused_imports: Vec::new(),
-                has_deleted_history,
             };
             model.run_scenario();
-            has_deleted_history = model.has_deleted_history;
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Repetitions of `fernhollow import` with edited files, after faults, and after release 0.2.0.
+//! Repetitions of `fernhollow import` with edited files, beside other commands, after faults, and after release 0.2.0.
 
 use std::io::Write;
 use std::process::{Child, Command, Output, Stdio};
@@ -15,7 +15,7 @@ use crate::clock_fixture::OffsetClock;
 use crate::fixture::{TestCluster, expect_success, send_signal, wait_until};
 
 pub(crate) const DAY_S: i64 = 86_400;
-const ARGUMENTS: &str = "transfers --name rent";
+const ARGUMENTS: &str = "transfers --name rent --no-control-sum";
 const LIMITED_ACCOUNTS: &str = "account,flags\n1,\n2,debits_must_not_exceed_credits\n3,\n4,\n";
 
 /// An import that runs in the background, and is killed when it is dropped.
@@ -76,254 +76,251 @@ impl TestCluster {
         });
     }
 
-    /// Creates a cluster in which an import has a batch for every few rows.
-    pub(crate) fn create_with_small_batches(replica_count: usize) -> Self {
-        let mut cluster = Self::create(replica_count);
-        cluster.edit_config(|config| config.protocol.max_request_bytes = 4_096);
-        cluster
+    /// Commits a transfer, and returns its op.
+    fn commit_transfer(&self, clock: &OffsetClock, options: &str) -> u64 {
+        let transfer = format!("transfer --from 1 --to 4 --amount 1 --json{options}");
+        let output = expect_success(&mut clock.attach_to(self.build_client_command(&transfer)));
+        output.parse::<serde_json::Value>().unwrap()["op"].as_u64().unwrap()
     }
 
     pub(crate) fn delete_all_history(&self, clock: &OffsetClock) {
-        let transfer = "transfer --from 1 --to 4 --amount 1 --json";
-        let output = expect_success(&mut clock.attach_to(self.build_client_command(transfer)));
-        let op = &output.parse::<serde_json::Value>().unwrap()["op"];
-        self.run_client(&format!("delete-history --before-op {op}"));
+        self.run_client(&format!("delete-history --before-op {}", self.commit_transfer(clock, "")));
     }
 
-    fn pause_import(&self, content: &str) -> ImportProcess {
-        let client = self.connect_ledger().wait();
-        let mut process = ImportProcess::start(&client, self.build_import(ARGUMENTS, content));
-        process.send_signal(Signal::STOP);
-        process
+    fn get_balances<const N: usize>(&self, ids: [u32; N]) -> [i128; N] {
+        ids.map(|id| self.get_balance(&id.to_string()))
+    }
+
+    fn start_import(&self, arguments: &str, content: &str) -> ImportProcess {
+        ImportProcess::start(&self.connect_ledger().wait(), self.build_import(arguments, content))
     }
 }
 
 fn start_cluster() -> (TestCluster, OffsetClock, ReplicaProcesses) {
-    let (cluster, clock) = (TestCluster::create_with_small_batches(1), OffsetClock::create());
+    let (cluster, clock) = (TestCluster::create(1), OffsetClock::create());
     let processes = clock.start_replicas(&cluster, 1);
     cluster.import_file("accounts", LIMITED_ACCOUNTS);
     (cluster, clock, processes)
 }
 
+/// The id of the bug, a file that pays 100 to account 3, a later file with its name, and a part of the later one's error.
+#[rustfmt::skip]
+const REFUSED_REPETITIONS: &[(&str, &str, &str, &str)] = &[
+    ("files-19", "amount,value_date\n3,100,2027-01-08", "amount,value_date\n3,100,2027-01-11", "line 2 was paid"),
+    ("files-19", "amount\n3,100", "amount,value_date\n3,100,2027-01-11", "line 2 was paid"),
+    ("files-19", "amount,reference\n3,100,4711", "amount,reference\n3,100,4711.0", "line 2 was paid"),
+    ("files-17", "amount,invoice\n3,100,7001\n33,100,7002", "amount,invoice\n3,100,7002", "has 2 rows"),
+    ("break-import-7", "amount,invoice\n3,100,7001\n33,100,7002", "amount,invoice\n3,100,7002", "has 2 rows"),
+    ("break-import-10", "amount,invoice\n3,100,7001\n33,100,7002", "amount,invoice\n3,100,7002\n4,5,7003", "the ignored columns differ"),
+    ("break-import-10", "amount\n3,100\n33,100\n44,5", "amount\n3,100\n4,5", "has 3 rows"),
+    ("clients3x-7b", "amount\n3,100", "amount\n3,100\n4,1\n4,1", "has 1 rows"),
+    ("", "amount\n3,100\n33,5", "amount\n4,5\n3,100", "line 2 was paid"),
+];
+
 #[test]
-fn file_that_lacks_a_paid_row_is_refused() {
+fn file_in_which_a_paid_row_has_changed_or_moved_is_refused() {
     let (cluster, _clock, _processes) = start_cluster();
-    let header = "from,to,amount,value_date,reference\n";
-    cluster.import_file(ARGUMENTS, format!("{header}1,3,100,2027-01-08,4711\n"));
-    for row in [
-        "1,3,100,2027-01-11,4711",
-        "1,3,100,,4711",
-        "1,3,100,2027-01-08,4711.0",
-        "1,4,100,2027-01-08,4711",
+    let build_file = |text: &str| format!("from,to,{}\n", text.replace('\n', "\n1,"));
+    for (count, (bug_id, first_text, second_text, expected)) in (1..).zip(REFUSED_REPETITIONS) {
+        println!("{bug_id}: {second_text:?}");
+        let arguments =
+            format!("transfers --no-control-sum --ignore-column invoice --name {count}");
+        let (mut command, _file) = cluster.build_import(&arguments, build_file(first_text));
+        command.output().unwrap();
+        cluster.expect_import_error(&arguments, &build_file(second_text), expected);
+        assert_eq!(cluster.get_balances([3, 4]), [100 * count, 0]);
+    }
+}
+
+#[test]
+fn repetition_with_another_notation_pays_nothing_twice() {
+    let (cluster, _clock, _processes) = start_cluster();
+    let content =
+        "from; to; amount; date; reference; memo\n1; \"2\"; 1.200; 01/02/2027; \"INV 1\"; 1.5\n";
+    let arguments = format!("{ARGUMENTS} --ignore-column memo --decimals 2");
+    let first_arguments = format!("{arguments} --decimal-mark . --date-order mdy");
+    cluster.import_file(&first_arguments, content);
+    for (value, other_value) in [
+        ("2", "1"),
+        (".", ","),
+        ("mdy", "dmy"),
+        ("rent", "rent --ledger 2"),
+        ("rent", "rent --skip-line 2 --assume-intact"),
     ] {
-        cluster.expect_import_error(ARGUMENTS, &format!("{header}{row}\n"), "that this file lacks");
+        cluster.expect_import_error(
+            &first_arguments.replace(value, other_value),
+            content,
+            "differs under these options",
+        );
     }
-    // Neither the format of the file nor the position of a paid row matters.
-    let output = cluster.import_file(
-        ARGUMENTS,
-        "Reference;Date;Amount;To;From\r\n;;7;4;1\r\n4711;20270108;100;3;1\r\n",
-    );
-    assert!(output.contains("Imported 1 rows; 1 were"), "{output}");
-    assert_eq!(["3", "4"].map(|id| cluster.get_balance(id)), [100, 7]);
+    let content = "from,to,amount,date,reference,memo\n1,2,1.2,2027-01-02,INV 1,1.50\n";
+    cluster.expect_import_error(&arguments, content, "--allow-changed-ignored-cells");
+    cluster.import_file(&format!("{arguments} --allow-changed-ignored-cells"), content);
+    assert_eq!(cluster.get_balance("2"), 120);
 }
 
 #[test]
-fn unpaid_row_is_not_taken_for_an_equal_paid_row() {
-    let (cluster, _clock, _processes) = start_cluster();
-    let fund_payer = || cluster.run_client("transfer --from 1 --to 2 --amount 100");
-    let header = "id,from,to,amount\n";
-    let content = format!("{header}7001,2,3,100\n7002,2,3,100\n7003,1,9,1\n");
-    fund_payer();
-    cluster.expect_import_error(ARGUMENTS, &content, "line 3 failed");
-    fund_payer();
-    for rows in
-        ["7003,2,3,100\n7002,2,3,100\n", "7002,2,3,100\n", "7002,2,3,100\n7003,1,4,1\n7004,1,4,1\n"]
-    {
-        cluster.expect_import_error(ARGUMENTS, &format!("{header}{rows}"), "either a paid row or");
-    }
-    cluster.import_file(ARGUMENTS, format!("{header}7001,2,3,100\n7002,2,3,100\n7003,1,4,1\n"));
-    assert_eq!(cluster.get_balance("3"), 200);
-
-    let arguments = "transfers --name typo";
-    cluster.expect_import_error(
-        arguments,
-        &format!("{header}1,1,4,5\n2,1,44,5\n"),
-        "line 3 failed",
-    );
-    cluster.expect_import_error(arguments, &format!("{header}2,1,4,5\n"), "either a paid row or");
+fn corrected_rows_execute_in_the_order_of_the_file_beside_equal_paid_rows() {
+    let (cluster, clock, _processes) = start_cluster();
+    cluster.run_client("transfer --from 1 --to 2 --amount 200");
+    let build_file = |payee: u32| format!("from,to,amount\n2,{payee},100\n2,5,100\n2,3,100\n");
+    cluster.expect_import_error(ARGUMENTS, &build_file(33), "2 rows failed");
+    cluster.run_client("create-account 5");
+    cluster.move_time(&clock, 3 * DAY_S);
+    cluster.expect_import_error(ARGUMENTS, &build_file(3), "line 3 failed: exceeds_credits");
+    assert_eq!(cluster.get_balances([3, 5]), [200, 0]);
+    let output = cluster.import_file(&format!("{ARGUMENTS} --skip-line 3"), build_file(3));
+    assert!(output.contains("Imported 0 rows; 2 were"), "{output}");
 }
 
+/// Each of these has once blocked a correction, or made it pay a row again.
 #[test]
-fn file_that_may_have_only_corrected_rows_is_refused_without_an_ignored_column() {
-    let (cluster, _clock, _processes) = start_cluster();
-    let header = "from,to,amount\n";
-    let content = format!("{header}1,3,100\n1,33,100\n1,44,5\n");
-    cluster.expect_import_error(ARGUMENTS, &content, "2 rows failed");
-    let corrected_rows = "1,3,100\n1,4,5\n";
-    cluster.expect_import_error(
-        ARGUMENTS,
-        &format!("{header}{corrected_rows}"),
-        "line 2 can be either a paid row or",
-    );
-    cluster.import_file(ARGUMENTS, format!("{header}1,3,100\n{corrected_rows}"));
-    assert_eq!(["3", "4"].map(|id| cluster.get_balance(id)), [200, 5]);
-}
-
-#[test]
-fn corrected_row_executes_at_its_own_line_at_any_age() {
-    for (offset_s, inserted_row) in [(0, ""), (3 * DAY_S, ""), (0, "1,3,0001\n")] {
-        let (cluster, clock, _processes) = start_cluster();
-        cluster.run_client("transfer --from 1 --to 2 --amount 200");
-        let content = "from,to,amount\n2,33,100\n2,5,100\n1,4,7\n2,3,100\n";
-        cluster.expect_import_error(ARGUMENTS, content, "2 rows failed");
-        cluster.run_client("create-account 5");
-        cluster.move_time(&clock, offset_s);
-        let content = content.replace("2,33,", &format!("{inserted_row}2,3,"));
-        let (command, _file) = cluster.build_import(ARGUMENTS, content);
-        let error = String::from_utf8(clock.attach_to(command).output().unwrap().stderr).unwrap();
-        let line = 3 + inserted_row.lines().count();
-        assert!(error.starts_with(&format!("line {line} failed: exceeds_credits")), "{error}");
-        assert_eq!(["2", "5"].map(|id| cluster.get_balance(id)), [0, 0]);
-    }
-}
-
-#[test]
-fn clock_of_the_command_has_no_effect() {
-    let (cluster, _clock, _processes) = start_cluster();
+fn wrong_clocks_resets_and_deletions_neither_block_nor_repeat_a_correction() {
+    let (cluster, clock, _processes) = start_cluster();
+    let accounts = String::from_iter((11..15).chain(21..25).map(|id| format!("{id}\n")));
+    cluster.import_file("accounts", format!("account\n{accounts}"));
+    cluster.commit_transfer(&clock, " --unique-reference 9");
     let command_clock = OffsetClock::create();
-    for (offset_s, row_count) in [(30 * DAY_S, 1), (-30 * DAY_S, 2), (0, 3)] {
-        command_clock.set_offset(offset_s);
-        let content = format!("from,to,amount\n{}", "1,3,1\n".repeat(row_count));
-        let (command, _file) = cluster.build_import(ARGUMENTS, content);
-        let output = command_clock.attach_to(command).output().unwrap();
-        // A clock that is this far behind can fail the check of the certificates, but must not block the name.
-        assert!(output.status.success() || offset_s < 0, "{output:?}");
-    }
-    assert_eq!(cluster.get_balance("3"), 3);
-}
+    // The rows after `count` have accounts that do not exist.
+    let check_imports = |count: u32| {
+        let get_id =
+            |first_id: u32, number: u32| first_id + number + if number > count { 80 } else { 0 };
+        let transfers =
+            String::from_iter((1..5).map(|number| format!("1,{},7,\n", get_id(10, number))));
+        let balances =
+            String::from_iter((1..5).map(|number| format!("{},7\n", get_id(20, number))));
+        for (arguments, content, duplicate_count) in [
+            (ARGUMENTS, format!("from,to,amount,unique_reference\n1,3,7,9\n{transfers}"), 1),
+            (
+                "balances --against 1 --name opening --control-sum 28",
+                format!("account,balance\n{balances}"),
+                0,
+            ),
+        ] {
+            let (command, _file) = cluster.build_import(&format!("{arguments} --csv"), content);
+            let output = command_clock.attach_to(command).output().unwrap();
+            let expected = format!("\n1,{},{},0\n", count - 1, 4 - count + duplicate_count);
+            assert!(String::from_utf8_lossy(&output.stdout).ends_with(&expected), "{output:?}");
+        }
+        let expected = [1, 2, 3, 4].map(|number| if number <= count { 7 } else { 0 });
+        assert_eq!(
+            [[11, 12, 13, 14], [21, 22, 23, 24]].map(|ids| cluster.get_balances(ids)),
+            [expected; 2]
+        );
+        assert_eq!(cluster.get_balance("3"), 0);
+    };
 
-#[test]
-fn duplicate_reference_is_not_paid_after_it_has_expired() {
-    let (cluster, _clock, _processes) = start_cluster();
-    cluster.run_client("limits --reference-age 2s");
-    let content = "from,to,unique_reference,amount\n1,3,7,100\n1,3,7,100\n1,9,7,100\n";
-    cluster.expect_import_error(ARGUMENTS, content, "line 3 failed: duplicate_reference");
-    let client = cluster.connect_ledger().wait();
-    wait_until("the reference has expired", || {
-        client.create_transfers(&[Transfer::default()]).wait().unwrap();
-        client.lookup_references(1, &[7]).wait().unwrap().results[0].is_none().then_some(())
-    });
-    for content in [content, &content.replace("1,9,", "1,4,")] {
-        cluster.expect_import_error(ARGUMENTS, content, "line 4 failed: duplicate_reference");
-    }
-    assert_eq!(cluster.get_balance("1"), -100);
-}
-
-#[test]
-fn deleted_success_is_not_paid_again_after_a_reset() {
-    let (cluster, clock, _processes) = start_cluster();
-    cluster.expect_import_error(ARGUMENTS, "from,to,amount\n1,33,100\n", "account_not_found");
-    cluster.move_time(&clock, 3 * DAY_S);
-    expect_success(
-        &mut clock.attach_to(cluster.build_client_command("transfer --from 1 --to 4 --amount 1")),
-    );
+    cluster.move_time(&clock, 30 * DAY_S);
+    check_imports(1);
     cluster.move_time(&clock, 0);
-    cluster.import_file(ARGUMENTS, "from,to,amount\n1,3,100\n");
+    let first_retained_op = cluster.commit_transfer(&clock, "");
+    command_clock.set_offset(30 * DAY_S);
+    check_imports(2);
+    command_clock.set_offset(0);
+    cluster.run_client("limits --reference-age 1s");
+    cluster.move_time(&clock, 7 * DAY_S);
+    cluster.run_client(&format!("delete-history --before-op {first_retained_op}"));
+    check_imports(3);
     cluster.delete_all_history(&clock);
-    for content in ["from,to,amount\n1,3,100\n", "from,to,amount,code\n1,3,100,1\n"] {
-        cluster.expect_import_error(ARGUMENTS, content, "line 2 failed: id_history_deleted");
-    }
-    assert_eq!(cluster.get_balance("3"), 100);
-}
-
-#[test]
-fn paused_import_pays_nothing_after_a_repetition_and_a_reset() {
-    let (cluster, clock, _processes) = start_cluster();
-    let content = format!("from,to,amount\n{}", "1,3,1\n".repeat(10_000));
-    let process = cluster.pause_import(&content);
-    cluster.move_time(&clock, 3 * DAY_S);
-    let (command, _file) = cluster.build_import(ARGUMENTS, &content);
-    expect_success(&mut clock.attach_to(command));
     cluster.move_time(&clock, 0);
-    process.resume_to_end();
-    assert_eq!(cluster.get_balance("3"), 10_000);
+    check_imports(4);
 }
 
 #[test]
-fn import_continues_when_its_ids_leave_the_window() {
-    let (cluster, clock, _processes) = start_cluster();
-    let content = format!("from,to,amount\n{}", "1,3,1\n".repeat(10_000));
-    let process = cluster.pause_import(&content);
-    cluster.move_time(&clock, 3 * DAY_S);
-    let output = process.resume_to_end();
-    assert!(output.status.success(), "{output:?}");
-    assert!(cluster.import_file(ARGUMENTS, &content).contains("Imported 0 rows; 10000 were"));
-    assert_eq!(cluster.get_balance("3"), 10_000);
-}
-
-/// Without its sixth member, the cluster does not activate the version that has guards.
-#[test]
-fn corrected_file_fences_a_running_import_with_and_without_guards() {
-    for replica_count in [1, 6] {
-        let cluster = TestCluster::create_with_small_batches(replica_count);
-        let commands = (0..replica_count.min(5))
-            .map(|replica| cluster.build_command(&format!("start --replica {replica}")));
-        let _processes =
-            ReplicaProcesses::start_all(commands.collect(), cluster.get_directory()).unwrap();
-        cluster.import_file("accounts", LIMITED_ACCOUNTS);
-        let rows = format!("1,2,1000\n{}2,3,100\n", "1,4,1\n".repeat(10_000));
-        let process = cluster.pause_import(&format!("from,to,amount\n2,3,100\n{rows}"));
-        cluster.import_file(ARGUMENTS, format!("from,to,amount\n1,3,100\n{rows}"));
-        process.resume_to_end();
-        assert_eq!(["3", "4"].map(|id| cluster.get_balance(id)), [200, 10_000]);
-    }
-}
-
-#[test]
-fn command_that_read_its_file_before_a_later_import_pays_no_removed_row() {
-    let (cluster, _clock, _processes) = start_cluster();
-    let content = "from,to,amount\n1,3,1\n";
-    for (name, other_row, expected_code) in [("edited", "1,4,1\n", 1), ("unchanged", "", 0)] {
-        let arguments = format!("transfers --name {name}");
-        let mut command = cluster.build_client_command(&format!("import {arguments} /dev/stdin"));
-        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
-        let mut child = command.spawn().unwrap();
-        // The empty lines exceed the pipe's capacity, so this returns while the command reads its file.
-        let first_content = format!("{content}{other_row}{}", "\n".repeat(2 << 20));
-        child.stdin.as_mut().unwrap().write_all(first_content.as_bytes()).unwrap();
-        cluster.import_file(&arguments, content);
-        let output = child.wait_with_output().unwrap();
-        let error = String::from_utf8(output.stderr).unwrap();
-        assert_eq!(output.status.code(), Some(expected_code), "{error}");
-        assert_eq!(error.contains("either file may be outdated"), expected_code == 1, "{error}");
-        assert!(cluster.import_file(&arguments, content).contains("Imported 0 rows; 1 were"));
-    }
-    assert_eq!(["3", "4"].map(|id| cluster.get_balance(id)), [2, 0]);
-    cluster.import_file("transfers --name edited", format!("{content}1,4,1\n"));
-    assert_eq!(cluster.get_balance("4"), 1);
-}
-
-#[test]
-fn stopped_import_reports_its_counts_and_executes_no_later_row() {
-    let mut cluster = TestCluster::create(1);
-    cluster.edit_config(|config| config.storage.memory_limit_mib = Some(128));
-    let _processes = cluster.start_replicas();
+fn import_ends_without_its_command_and_across_a_restart_of_the_cluster() {
+    const ROW_COUNT: usize = 200_000;
+    let cluster = TestCluster::create(3);
+    let processes = cluster.start_replicas();
     cluster.import_file("accounts", LIMITED_ACCOUNTS);
-    // Only the batches with references are refused at the memory limit.
-    let rows = (1..=1_200_000).map(|number| match (number - 1) / 8_000 % 2 {
-        0 => format!("1,3,{number},1\n"),
-        _ => "1,3,,1\n".to_owned(),
+    let content = format!("from,to,amount\n{}", "1,3,1\n".repeat(ROW_COUNT));
+    drop(cluster.start_import(ARGUMENTS, &content));
+    cluster.take_checkpoint().wait();
+    (0..3).for_each(|replica| processes.kill_replica(replica));
+    (0..3).for_each(|replica| processes.start_replica(replica).unwrap());
+
+    wait_until("the import has ended", || {
+        cluster.run_client("import status rent").contains("stopped").then_some(())
     });
-    let content = format!("from,to,unique_reference,amount\n{}", String::from_iter(rows));
-    let (mut command, _file) = cluster.build_import(ARGUMENTS, content);
-    let error = String::from_utf8(command.output().unwrap().stderr).unwrap();
-    let paid_count = cluster.get_balance("3");
-    let expected = format!(
-        "stopped at line {}: it imported {paid_count} rows, 0 were imported earlier, 0 failed, and it did not execute the last {}",
-        paid_count + 2,
-        1_200_000 - paid_count
+    assert_eq!(cluster.get_balance("3"), ROW_COUNT as i128);
+    assert!(cluster.import_file(ARGUMENTS, content).contains("Imported 0 rows; 200000 were"));
+}
+
+#[test]
+fn running_import_refuses_another_file_until_it_is_cancelled() {
+    const ROW_COUNT: i128 = 2_000_000;
+    let (cluster, _clock, _processes) = start_cluster();
+    let build_file = |count: i128, payee: u32| {
+        format!(
+            "from,to,amount\n{}{}",
+            "1,3,1\n".repeat(count as usize),
+            format!("1,{payee},1\n").repeat((ROW_COUNT - count) as usize)
+        )
+    };
+    let process = cluster.start_import(ARGUMENTS, &build_file(ROW_COUNT, 3));
+    // The run takes at least 10 s, because the library limits the rate of timers.
+    cluster.expect_import_error(
+        ARGUMENTS,
+        "from,to,amount\n1,4,1\n",
+        "another file with this --name is running",
     );
-    assert!(error.contains(&expected) && error.contains("memory_limit_reached"), "{error}");
+    assert!(cluster.run_client("import cancel rent").contains("is stopped"));
+    let paid_count = cluster.get_balance("3");
+
+    let error = String::from_utf8(process.resume_to_end().stderr).unwrap();
+    assert!(
+        error.contains(&format!("cancelled before {} rows", ROW_COUNT - paid_count)),
+        "{error}"
+    );
+    cluster.expect_import_error(
+        ARGUMENTS,
+        &build_file(paid_count - 1, 4),
+        "was paid under this --name",
+    );
+    cluster.import_file(ARGUMENTS, build_file(paid_count, 4));
+    assert_eq!(cluster.get_balances([3, 4]), [paid_count, ROW_COUNT - paid_count]);
+}
+
+#[test]
+fn command_that_read_its_file_before_a_later_import_pays_nothing() {
+    let (cluster, _clock, _processes) = start_cluster();
+    for (name, stale_rows) in ["1,3,1\n1,4,1\n1,4,1\n", "1,3,1\n1,4,1\n"].into_iter().enumerate() {
+        let arguments = format!("transfers --no-control-sum --name {name}");
+        let mut command = cluster.build_client_command(&format!("import {arguments} /dev/stdin"));
+        let mut child = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        write!(child.stdin.as_mut().unwrap(), "from,to,amount\n{stale_rows}").unwrap();
+        cluster.import_file(&arguments, "from,to,amount\n1,3,1\n1,3,1\n");
+        assert_eq!(child.wait().unwrap().code(), Some(1));
+    }
+    assert_eq!(cluster.get_balances([3, 4]), [4, 0]);
+}
+
+#[test]
+fn concurrent_commands_all_succeed_and_pay_each_row_once() {
+    let (cluster, _clock, _processes) = start_cluster();
+    let ids = Vec::from_iter((10..20_010).map(|id| id.to_string()));
+    cluster.import_file("accounts", format!("account\n{}\n", ids.join("\n")));
+    let mut commands = vec![
+        cluster.build_import(ARGUMENTS, format!("from,to,amount\n{}", "1,3,1\n".repeat(5_000))),
+    ];
+    for (name, branch_ids) in ids.chunks(5_000).enumerate() {
+        let arguments = format!("balances --against 4 --control-sum 5000 --name {name}");
+        commands.push(
+            cluster.build_import(
+                &arguments,
+                format!("account,balance\n{},1\n", branch_ids.join(",1\n")),
+            ),
+        );
+    }
+    let mut children = Vec::new();
+    for index in [0; 16].into_iter().chain(1..5).chain(1..5) {
+        children.push(commands[index].0.stdout(Stdio::null()).spawn().unwrap());
+    }
+    assert!(children.into_iter().all(|mut child| child.wait().unwrap().success()));
+    assert_eq!(cluster.get_balances([3, 4]), [5_000, -20_000]);
+    assert_eq!(
+        cluster.connect_ledger().wait().get_summary().wait().unwrap().summary.account_count,
+        20_004
+    );
 }
 
 fn compute_hash(bytes: &[u8]) -> u128 {
@@ -351,96 +348,35 @@ fn begin_legacy_import(client: &LedgerClient, rows: &[(u128, u128, u64, u128)]) 
 
 #[test]
 fn import_that_release_0_2_0_began_pays_nothing_twice() {
-    for offset_s in [0, 3 * DAY_S] {
+    for offset_s in [0, 3 * DAY_S, -1_800] {
         let (cluster, clock, _processes) = start_cluster();
         let client = cluster.connect_ledger().wait();
-        let transfers = begin_legacy_import(
-            &client,
-            &[(2, 3, 100, 1), (1, 2, 900, 1), (2, 3, 100, 2), (1, 4, 7, 1)],
-        );
-        client.create_transfers(&transfers[..3]).wait().unwrap();
+        let transfers =
+            begin_legacy_import(&client, &[(2, 3, 100, 1), (1, 2, 900, 1), (2, 3, 100, 2)]);
+        client.create_transfers(&transfers).wait().unwrap();
         cluster.move_time(&clock, offset_s);
         let content = "from,to,amount\n2,3,100\n1,2,900\n2,3,100\n1,4,7\n";
-        cluster.expect_import_error(
-            ARGUMENTS,
-            &content.replace("900", "901"),
-            "that this file lacks",
-        );
+        for other_content in [&content.replace("900", "901"), "from,to,amount\n1,2,900\n2,3,100\n"]
+        {
+            cluster.expect_import_error(ARGUMENTS, other_content, "this file lacks its row");
+        }
+        let output = cluster.import_file(&format!("{ARGUMENTS} --dry-run"), content);
+        assert!(output.contains("Would import 2 rows; 2 were"), "{output}");
         for expected in ["Imported 2 rows; 2 were", "Imported 0 rows; 4 were"] {
             let output = cluster.import_file(ARGUMENTS, content);
             assert!(output.contains(expected), "{output}");
+            cluster.delete_all_history(&clock);
         }
-        // The last batch of the earlier import arrives late.
-        client.create_transfers(&transfers[3..]).wait().unwrap();
-        assert_eq!(["2", "3", "4"].map(|id| cluster.get_balance(id)), [700, 200, 7]);
+        assert_eq!(cluster.get_balances([2, 3, 4]), [700, 200, 9]);
     }
 }
 
 #[test]
-fn corrected_file_fences_the_equal_row_of_a_running_import_of_release_0_2_0() {
-    let (cluster, _clock, _processes) = start_cluster();
+fn import_of_release_0_2_0_whose_history_is_deleted_is_refused() {
+    let (cluster, clock, _processes) = start_cluster();
     let client = cluster.connect_ledger().wait();
-    let transfers = begin_legacy_import(&client, &[(2, 3, 100, 1), (1, 2, 900, 1), (2, 3, 100, 2)]);
-    client.create_transfers(&transfers[..2]).wait().unwrap();
-    cluster.import_file(ARGUMENTS, "from,to,amount\n1,3,100\n1,2,900\n2,3,100\n");
-    client.create_transfers(&transfers[2..]).wait().unwrap();
-    assert_eq!(cluster.get_balance("3"), 200);
-}
-
-#[test]
-fn row_that_release_0_2_0_declined_is_not_taken_for_an_equal_paid_row() {
-    let (cluster, _clock, _processes) = start_cluster();
-    let fund_payer = || cluster.run_client("transfer --from 1 --to 2 --amount 100");
-    let client = cluster.connect_ledger().wait();
-    fund_payer();
-    client
-        .create_transfers(&begin_legacy_import(&client, &[(2, 3, 100, 1), (2, 3, 100, 2)]))
-        .wait()
-        .unwrap();
-    fund_payer();
-    cluster.expect_import_error(
-        ARGUMENTS,
-        "invoice,from,to,amount\nB,2,3,100\n",
-        "either a paid row or",
-    );
-    cluster.import_file(ARGUMENTS, "invoice,from,to,amount\nA,2,3,100\nB,2,3,100\n");
-    assert_eq!(cluster.get_balance("3"), 200);
-}
-
-#[test]
-fn attempt_without_a_guard_that_is_ahead_of_log_time_blocks_only_if_it_has_begun() {
-    for (sent_count, is_blocked) in [(1, true), (0, false)] {
-        let (cluster, clock, _processes) = start_cluster();
-        let client = cluster.connect_ledger().wait();
-        let transfers = begin_legacy_import(&client, &[(1, 3, 100, 1), (1, 3, 100, 2)]);
-        if sent_count > 0 {
-            client.create_transfers(&transfers[..sent_count]).wait().unwrap();
-        }
-        cluster.move_time(&clock, -1_800);
-        let content = "from,to,amount\n1,3,100\n1,3,100\n";
-        if is_blocked {
-            cluster.expect_import_error(ARGUMENTS, content, "ahead of log time");
-            cluster.move_time(&clock, 0);
-        }
-        cluster.import_file(ARGUMENTS, content);
-        assert_eq!(cluster.get_balance("3"), 200);
-    }
-}
-
-#[test]
-fn each_concurrent_import_begins_one_attempt() {
-    const PROCESS_COUNT: usize = 16;
-    let (cluster, _clock, _processes) = start_cluster();
-    let (mut command, _file) = cluster.build_import(ARGUMENTS, "from,to,amount\n1,3,100\n");
-    let children = [(); PROCESS_COUNT]
-        .map(|()| command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
-    let success_count = children
-        .map(|mut child| child.wait().unwrap().success())
-        .into_iter()
-        .filter(|&is_success| is_success)
-        .count();
-    assert!(success_count > 0);
+    client.create_transfers(&begin_legacy_import(&client, &[(1, 3, 100, 1)])).wait().unwrap();
+    cluster.delete_all_history(&clock);
+    cluster.expect_import_error(ARGUMENTS, "from,to,amount\n1,3,100\n", "only its transfers show");
     assert_eq!(cluster.get_balance("3"), 100);
-    let marker_count = cluster.run_client("export-accounts --csv").matches(",4294967295,").count();
-    assert!(marker_count <= 3 * PROCESS_COUNT, "{marker_count} markers");
 }

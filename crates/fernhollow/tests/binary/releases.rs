@@ -175,7 +175,8 @@ fn overdrafts_keep_their_results_and_imports_pay_each_row_once() {
             lines[0]["credits"].as_str().unwrap().parse().unwrap()
         };
         let repeat_import = |kind: &str, name: String| {
-            let mut command = cluster.build_client_command(&format!("import {kind} --name {name}"));
+            let mut command = cluster
+                .build_client_command(&format!("import {kind} --no-control-sum --name {name}"));
             command.arg(cluster.get_directory().join(format!("{name}.csv"))).output().unwrap()
         };
         for round in 0..4 {

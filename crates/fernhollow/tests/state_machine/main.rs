@@ -11,6 +11,7 @@ mod first_format;
 mod fixture;
 mod history;
 mod history_reads;
+mod jobs;
 mod late_ids;
 mod linked;
 mod payment_model;

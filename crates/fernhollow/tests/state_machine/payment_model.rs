@@ -455,7 +455,8 @@ fn results_state_and_history_match_the_reference_ledger() {
             TransferResult::Overflow,
             TransferResult::IdHistoryDeleted,
             TransferResult::IdReserved,
-            TransferResult::MemoryLimitReached
+            TransferResult::MemoryLimitReached,
+            TransferResult::AccountHasTransfers
         ]
     );
 }

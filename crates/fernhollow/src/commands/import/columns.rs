@@ -1,146 +1,120 @@
-//! Assigns the columns of a header to the fields of an import, and refuses to ignore one that may change a row's meaning.
+//! Assigns each column of a header to a field of an import, or to none if the user has said so.
 
 use anyhow::{bail, ensure};
 use csv::StringRecord;
 
-use super::report::print_diagnostic;
-
-/// The names that a column may have. An earlier name takes precedence, and errors use the first one.
+/// The names that a column may have. An earlier name takes precedence, and options and errors use the first one.
 pub(super) type Column = &'static [&'static str];
-
-/// Words in the name of a column that states a currency or a direction, separated by spaces like the lists below.
-const SIGNIFICANT_WORDS: &str = "cur curr crncy devise moneda divisa ledger direction sign dr dc";
-/// Parts of such a name without its separators, or of the name of a column with a status or a demand for uniqueness.
-const SIGNIFICANT_PARTS: &str = "currenc ccy währung waehrung debitcredit creditdebit drcr crdr cdtdbt sollhaben status uniq idempot dedup";
-const SIGNIFICANT_NAMES: &str = "debit credit dc cd pending hold";
-/// One of these shows that a column of codes has currencies.
-const CURRENCIES: &str = "AED AUD BRL CAD CHF CNY CZK DKK EUR GBP HKD HUF IDR ILS INR JPY KRW KWD MXN NGN NOK NZD PLN \
-    RON SAR SEK SGD THB TRY TWD USD ZAR $ € £ ¥";
-/// The codes of ISO 4217, without CHE, which is also a country's. Some are also words, so they show that only if a column has no other value.
-const ISO_CURRENCIES: &str = "\
-    AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BOV BRL BSD BTN BWP BYN BZD CAD CDF \
-    CHF CHW CLF CLP CNY COP COU CRC CUC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR FJD FKP GBP GEL GHS GIP GMD \
-    GNF GTQ GYD HKD HNL HRK HTG HUF IDR ILS INR IQD IRR ISK JMD JOD JPY KES KGS KHR KMF KPW KRW KWD KYD KZT LAK LBP \
-    LKR LRD LSL LYD MAD MDL MGA MKD MMK MNT MOP MRU MUR MVR MWK MXN MXV MYR MZN NAD NGN NIO NOK NPR NZD OMR PAB PEN \
-    PGK PHP PKR PLN PYG QAR RON RSD RUB RWF SAR SBD SCR SDG SEK SGD SHP SLE SLL SOS SRD SSP STN SVC SYP SZL THB TJS \
-    TMT TND TOP TRY TTD TWD TZS UAH UGX USD USN UYI UYU UYW UZS VED VES VND VUV WST XAF XAG XAU XBA XBB XBC XBD XCD \
-    XCG XDR XOF XPD XPF XPT XSU XUA YER ZAR ZMW ZWG ZWL";
-const DIRECTIONS: &str = "debit credit d c dr cr db dbit crdt soll haben s h +";
-/// One of these makes any column significant.
-const UNPAID_STATUSES: &str = "cancelled canceled declined rejected reversed failed voided";
-const IDENTIFIER_WORDS: &[&str] = &["number", "num", "no", "nr", "code"];
 
 /// The columns of one kind of import.
 #[derive(Clone, Copy)]
 pub(super) struct Schema {
     pub(super) required: &'static [Column],
     pub(super) optional: &'static [Column],
-    /// The required column that has an amount. The other required columns have account ids.
-    pub(super) amount: Option<Column>,
+    /// The column whose values a control sum verifies, if the command has one.
+    pub(super) summed: Option<Column>,
+    /// The columns of one of the ledger's own exports. If a header has them all, those that are not read are ignored.
+    pub(super) exported: &'static [&'static str],
 }
 
-pub(super) fn normalize_name(name: &str) -> String {
-    name.to_lowercase().replace([' ', '-', '\u{a0}'], "_")
-}
-
-fn is_listed(list: &str, text: &str) -> bool {
-    list.split(' ').any(|item| item.eq_ignore_ascii_case(text))
-}
-
-/// Decides from its values whether an unknown column states a currency, a direction or a status.
-#[derive(Clone, Default)]
-pub(super) struct ValueClassifier {
-    has_currency_or_direction: bool,
-    has_other_text: bool,
-    has_unpaid_status: bool,
-    /// It is `None` until the column has a value.
-    has_only_iso_currencies: Option<bool>,
-}
-
-impl ValueClassifier {
-    pub(super) fn add_value(&mut self, text: &str) {
-        let text = text.trim_end_matches('.');
-        if text.starts_with(|character: char| character.is_ascii_alphabetic()) {
-            self.has_unpaid_status |= is_listed(UNPAID_STATUSES, text);
-        }
-        if self.has_other_text || ["", "-"].contains(&text) {
-            return;
-        }
-        let is_known = is_listed(CURRENCIES, text) || is_listed(DIRECTIONS, text);
-        let is_code = text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_uppercase());
-        self.has_currency_or_direction |= is_known;
-        self.has_only_iso_currencies = Some(
-            self.has_only_iso_currencies != Some(false) && is_code && ISO_CURRENCIES.contains(text),
-        );
-        self.has_other_text = !is_known && !is_code;
-    }
-
-    pub(super) fn is_significant(&self) -> bool {
-        self.has_unpaid_status
-            || self.has_only_iso_currencies == Some(true)
-            || self.has_currency_or_direction && !self.has_other_text
+impl Schema {
+    fn iter_columns(self) -> impl Iterator<Item = Column> {
+        self.required.iter().chain(self.optional).copied()
     }
 }
 
-fn split_words(name: &str) -> impl Iterator<Item = &str> {
-    name.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty())
+fn normalize_name(name: &str) -> String {
+    name.trim().to_lowercase().replace([' ', '-', '\u{a0}'], "_")
 }
 
-fn is_significant_name(name: &str) -> bool {
-    let joined_words = String::from_iter(split_words(name));
-    split_words(name).any(|word| is_listed(SIGNIFICANT_WORDS, word))
-        || SIGNIFICANT_PARTS.split(' ').any(|part| joined_words.contains(part))
-        || is_listed(SIGNIFICANT_NAMES, &joined_words)
+fn parse_assignment(text: &str) -> Result<(String, String), &'static str> {
+    let (field, name) = text.split_once('=').ok_or("expected FIELD=NAME, such as amount=Betrag")?;
+    Ok((normalize_name(field), normalize_name(name)))
 }
 
-fn is_account_number(name: &str) -> bool {
-    let mut words = split_words(name);
-    name.starts_with("acc")
-        && (name.ends_with('#')
-            || words.any(|word| IDENTIFIER_WORDS.iter().any(|end| word.ends_with(end))))
+#[derive(clap::Args)]
+pub(super) struct ColumnOptions {
+    /// Read a field from the column with another name, such as amount=Betrag. It can be repeated.
+    #[arg(long = "column", value_name = "FIELD=NAME", value_parser = parse_assignment)]
+    assignments: Vec<(String, String)>,
+    /// Do not read the column with this name, or with this number if it has no name. It can be repeated.
+    #[arg(long = "ignore-column", value_name = "NAME", value_parser = |text: &str| Ok::<_, String>(normalize_name(text)))]
+    ignored_names: Vec<String>,
 }
 
-pub(super) fn describe_significant_column(name: &str) -> String {
-    format!(
-        "its column {name:?} may change what a row means, and the import does not read it; \
-         rename it to a documented column, or pass --ignore-column {name:?}"
-    )
+impl ColumnOptions {
+    pub(super) fn check_fields(&self, schema: Schema) -> anyhow::Result<()> {
+        let fields = Vec::from_iter(schema.iter_columns().map(|column| column[0]));
+        for (index, (field, name)) in self.assignments.iter().enumerate() {
+            ensure!(
+                fields.contains(&&**field),
+                "--column names the field {field:?}, expected one of {}",
+                fields.join(", ")
+            );
+            ensure!(
+                self.assignments[..index].iter().all(|other| other.0 != *field && other.1 != *name)
+                    && !self.ignored_names.contains(name),
+                "--column {field}={name} conflicts with another --column or --ignore-column"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the index among `names` from which `column` is read.
+    fn find_column(&self, column: Column, names: &[String]) -> Option<usize> {
+        let find_name = |expected: &str| names.iter().position(|name| name == expected);
+        if let Some((_, name)) = self.assignments.iter().find(|(field, _)| field == column[0]) {
+            return find_name(name);
+        }
+        let has_other_use = |name: &str| {
+            self.assignments
+                .iter()
+                .map(|(_, name)| name)
+                .chain(&self.ignored_names)
+                .any(|other| other == name)
+        };
+        column.iter().filter(|name| !has_other_use(name)).find_map(|name| find_name(name))
+    }
 }
 
 pub(super) struct Header {
-    /// Trailing delimiters of the header add no names.
-    pub(super) names: Vec<String>,
+    /// The normalized name of each field, or its number from 1 if it has no name.
+    names: Vec<String>,
+    /// The fields up to the last one that has a name.
+    pub(super) named_count: usize,
     /// The first name and the index of each column that is read.
     pub(super) indexes: Vec<(&'static str, usize)>,
-    /// The indexes of the columns that are not read, and that no option names.
-    pub(super) unknown_indexes: Vec<usize>,
+    /// The fields without a name that no option mentions, which must be empty in every row.
+    pub(super) blank_indexes: Vec<usize>,
 }
 
 impl Header {
-    /// Returns `None` unless `record` has all required columns of `schema`, apart from the normalized `ignored_names`.
+    /// Returns `None` unless `record` has all required columns of `schema`.
     pub(super) fn parse_record(
         record: &StringRecord,
         schema: Schema,
-        ignored_names: &[String],
+        options: &ColumnOptions,
     ) -> Option<Self> {
-        let mut names = Vec::from_iter(record.iter().map(normalize_name));
-        while names.pop_if(|name| name.is_empty()).is_some() {}
-        let find_column = |column: &Column| {
-            let mut candidates =
-                column.iter().filter(|&name| !ignored_names.iter().any(|ignored| ignored == name));
-            Some((
-                column[0],
-                candidates.find_map(|candidate| names.iter().position(|name| name == candidate))?,
-            ))
+        let get_name = |(name, number): (&str, usize)| match name {
+            "" => number.to_string(),
+            _ => normalize_name(name),
         };
+        let names = Vec::from_iter(record.iter().zip(1..).map(get_name));
+        let find_column = |column: &Column| Some((column[0], options.find_column(column, &names)?));
         let mut indexes = schema.required.iter().map(find_column).collect::<Option<Vec<_>>>()?;
         indexes.extend(schema.optional.iter().filter_map(find_column));
-        let is_unknown = |&index: &usize| {
-            indexes.iter().all(|&(_, other)| other != index)
-                && !ignored_names.contains(&names[index])
+        let is_blank = |&index: &usize| {
+            record[index].is_empty()
+                && !options.ignored_names.contains(&names[index])
+                && indexes.iter().all(|&(_, other)| other != index)
         };
-        let unknown_indexes = (0..names.len()).filter(is_unknown).collect();
-        Some(Self { names, indexes, unknown_indexes })
+        let blank_indexes = Vec::from_iter((0..names.len()).filter(is_blank));
+        let named_count = (0..names.len()).rfind(|index| !blank_indexes.contains(index))? + 1;
+        Some(Self { names, named_count, indexes, blank_indexes })
+    }
+
+    pub(super) fn count_fields(&self) -> usize {
+        self.names.len()
     }
 
     pub(super) fn find_index(&self, column: Column) -> Option<usize> {
@@ -152,25 +126,36 @@ impl Header {
         self.indexes.iter().find(|&&(_, other)| other == index).map(|&(name, _)| name)
     }
 
-    /// Fails if the name of an unknown column makes the file ambiguous, and notes the other unknown columns.
-    pub(super) fn check_unknown_columns(&self, schema: Schema) -> anyhow::Result<()> {
-        let is_read = |name: &str| self.indexes.iter().any(|&(_, index)| self.names[index] == name);
-        for name in self
-            .unknown_indexes
-            .iter()
-            .map(|&index| &self.names[index])
-            .filter(|name| !name.is_empty())
-        {
-            ensure!(!is_read(name), "it has two columns for {name}");
-            ensure!(
-                schema.amount.is_none_or(|column| !column.contains(&&**name)),
-                "it has two columns of amounts, of which one is {name:?}; pass --ignore-column with the name of the wrong one"
-            );
-            if is_significant_name(name) || is_read("id") && is_account_number(name) {
-                bail!(describe_significant_column(name));
-            }
-            print_diagnostic(&format!("note: the column {name:?} is ignored\n"));
+    /// Fails unless each column is read or ignored. Any other may state a currency, a direction or a status.
+    pub(super) fn check_columns(
+        &self,
+        schema: Schema,
+        options: &ColumnOptions,
+    ) -> anyhow::Result<()> {
+        let has_name = |expected: &str| self.names.iter().any(|name| name == expected);
+        if let Some((field, name)) = options.assignments.iter().find(|(_, name)| !has_name(name)) {
+            bail!("it has no column {name:?}, from which --column reads {field}");
         }
+        let is_export = schema.exported.iter().all(|name| has_name(name));
+        let mut unknown_names = Vec::new();
+        for (index, name) in self.names.iter().enumerate() {
+            if self.find_column_name(index).is_some() || self.blank_indexes.contains(&index) {
+                continue;
+            }
+            let is_read = self.indexes.iter().any(|&(_, other)| self.names[other] == *name);
+            ensure!(!is_read, "it has two columns for {name}");
+            if !(options.ignored_names.contains(name)
+                || is_export && schema.exported.contains(&&**name))
+            {
+                unknown_names.push(format!("--ignore-column {name:?}"));
+            }
+        }
+        ensure!(
+            unknown_names.is_empty(),
+            "it has columns that the import does not read, and that may change what a row means; \
+             read them with --column FIELD=NAME, or pass {}",
+            unknown_names.join(" ")
+        );
         Ok(())
     }
 }

@@ -1,24 +1,42 @@
 //! Reads the rows of a CSV file by the names in its header.
+//!
+//! It refuses each irregularity that damage can cause, and never judges from the values whether damage has caused it.
 
 use std::cmp::Reverse;
-use std::path::Path;
+use std::path::PathBuf;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
 use twox_hash::XxHash3_128;
 
-use super::columns::{
-    Column, Header, Schema, ValueClassifier, describe_significant_column, normalize_name,
-};
-use super::damage::{DamageDetector, DamageOptions};
-use super::values::strip_formula;
+use super::columns::{Column, ColumnOptions, Header, Schema};
+use super::values::{is_id_or_number, strip_formula};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// A title or other lines may precede the header.
 const MAX_HEADER_INDEX: usize = 20;
 
+#[derive(clap::Args)]
+pub(super) struct TableOptions {
+    /// The CSV file.
+    pub(super) file: PathBuf,
+    #[command(flatten)]
+    columns: ColumnOptions,
+    /// Do not import the row in this line, such as a total or a row that has failed. It can be repeated.
+    #[arg(long, value_name = "LINE")]
+    skip_line: Vec<u64>,
+    /// The number of rows according to the file's producer, without the skipped ones. It detects missing rows.
+    #[arg(long, value_name = "COUNT")]
+    pub(super) row_count: Option<usize>,
+    /// Accept a file that has a sign of damage, such as a last line without a line end.
+    #[arg(long)]
+    pub(super) assume_intact: bool,
+}
+
+/// A row after the header. Empty lines are no rows.
 pub(super) struct ParsedRow<T> {
-    pub(super) item: T,
+    /// It is `None` if the row is skipped.
+    pub(super) item: Option<T>,
     pub(super) line: u64,
     /// The hash of the cells that are not read, or zero if all of those are empty.
     pub(super) ignored_hash: u32,
@@ -63,17 +81,23 @@ fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
         .from_reader(text.as_bytes())
 }
 
-/// Returns whether `record_text` has several lines and a quote without a valid closing quote. The CSV reader accepts that, and
-/// appends the following rows to the field.
+/// Returns whether a quoted field of `record_text` does not end with its closing quote. The CSV reader accepts that, and
+/// appends what follows to the field.
 fn has_unclosed_quote(record_text: &str, delimiter: u8) -> bool {
-    let mut unquoted_parts = record_text.split('"').step_by(2).skip(1);
-    let is_field_end = |part: &str| {
-        part.bytes()
-            .find(|&byte| byte != b' ')
-            .is_none_or(|byte| [delimiter, b'\r', b'\n'].contains(&byte))
-    };
-    record_text.trim_end().contains(['\r', '\n'])
-        && (record_text.matches('"').count() % 2 == 1 || !unquoted_parts.all(is_field_end))
+    let (mut rest, separators) = (record_text, [delimiter.into(), '\r', '\n']);
+    loop {
+        // A doubled quote ends one quoted part, and begins the next.
+        while let Some(quoted) = rest.strip_prefix('"') {
+            let Some((_, after)) = quoted.split_once('"') else { return true };
+            let next = after.trim_start_matches(' ');
+            if !(after.starts_with('"') || next.is_empty() || next.starts_with(separators)) {
+                return true;
+            }
+            rest = after;
+        }
+        let Some((_, next_fields)) = rest.split_once(separators) else { return false };
+        rest = next_fields;
+    }
 }
 
 /// Removes the spaces before each opening quote, after which the CSV reader would take that quote for text. Also returns
@@ -127,7 +151,7 @@ fn count_lines(text: &str) -> u64 {
 }
 
 /// Selects the delimiter that gives the earliest header, and among those the one with the most columns that are read.
-fn find_table(text: &str, schema: Schema, ignored_names: &[String]) -> Option<Table> {
+fn find_table(text: &str, schema: Schema, options: &ColumnOptions) -> Option<Table> {
     let tables = DELIMITERS.into_iter().filter_map(|delimiter| {
         let (text, ends_inside_quotes) = remove_spaces_before_quotes(text, delimiter);
         let records = create_reader(&text, delimiter).into_records().take(MAX_HEADER_INDEX);
@@ -135,7 +159,7 @@ fn find_table(text: &str, schema: Schema, ignored_names: &[String]) -> Option<Ta
             records.map_while(Result::ok).enumerate().find_map(|(index, record)| {
                 Some((
                     index,
-                    Header::parse_record(&record, schema, ignored_names)?,
+                    Header::parse_record(&record, schema, options)?,
                     get_offset(&text, &record),
                 ))
             })?;
@@ -145,40 +169,28 @@ fn find_table(text: &str, schema: Schema, ignored_names: &[String]) -> Option<Ta
     tables.min_by_key(|table| (table.header_line, Reverse(table.header.indexes.len())))
 }
 
-/// Converts each row after the header that is not empty. The header is the first row with all required columns.
+/// Converts each row after the header. The header is the first row with all required columns.
 pub(super) fn read_rows<T>(
-    path: &Path,
+    options: &TableOptions,
     schema: Schema,
-    ignored_names: &[String],
-    damage_options: DamageOptions,
     mut convert_row: impl FnMut(&Row<'_>) -> anyhow::Result<T>,
 ) -> anyhow::Result<Vec<ParsedRow<T>>> {
-    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let ignored_names = Vec::from_iter(ignored_names.iter().map(|name| normalize_name(name)));
-    let Table { text, ends_inside_quotes, delimiter, header, title_count, .. } = find_table(
-        &encoding_rs::UTF_8.decode(&bytes).0,
-        schema,
-        &ignored_names,
-    )
-    .ok_or_else(|| {
+    options.columns.check_fields(schema)?;
+    let path = options.file.display();
+    let bytes = std::fs::read(&options.file).with_context(|| format!("cannot read {path}"))?;
+    let table = find_table(&encoding_rs::UTF_8.decode(&bytes).0, schema, &options.columns);
+    let Table { text, ends_inside_quotes, delimiter, header, title_count, .. } = table.ok_or_else(|| {
         let names = Vec::from_iter(schema.required.iter().map(|column| column[0])).join(", ");
         anyhow!(
-            "the first {MAX_HEADER_INDEX} rows of {} have no header with the columns {names}",
-            path.display()
+            "the first {MAX_HEADER_INDEX} rows of {path} have no header with the columns {names}; \
+             if they have other names, pass --column FIELD=NAME"
         )
     })?;
     drop(bytes);
-    let describe_line =
-        |line: u64| format!("nothing was imported: line {line} of {}", path.display());
-    let mut detector = DamageDetector::new(&header, schema, delimiter, damage_options);
-    let mut shape = RowShape::new(&header, schema);
-    let mut unknown_columns = Vec::from_iter(
-        header.unknown_indexes.iter().map(|&index| (index, ValueClassifier::default())),
-    );
-    let ignored_indexes = Vec::from_iter(
-        (0..header.names.len()).filter(|&index| header.find_column_name(index).is_none()),
-    );
+    let describe_line = |line: u64| format!("nothing was imported: line {line} of {path}");
+    let mut checker = RowChecker { header: &header, schema, options, first_row: None };
     let mut reader = create_reader(&text, delimiter);
+    let mut unused_skips = options.skip_line.clone();
     let (mut record, mut rows, mut line, mut counted_offset) =
         (StringRecord::new(), Vec::new(), 1, 0);
     for record_index in 0.. {
@@ -188,100 +200,142 @@ pub(super) fn read_rows<T>(
         let start = get_offset(&text, &record);
         let record_text = &text[start..reader.position().byte() as usize];
         line += count_lines(&text[std::mem::replace(&mut counted_offset, start)..start]);
+        let is_skipped = record_index != title_count && options.skip_line.contains(&line);
+        unused_skips.retain(|&other| !is_skipped || other != line);
         let mut read_record = || {
-            if record_index < title_count {
-                return detector.check_title(&record);
-            }
+            let is_cut = ends_inside_quotes && start + record_text.len() == text.len();
             ensure!(
-                !has_unclosed_quote(record_text, delimiter),
+                !is_cut && !has_unclosed_quote(record_text, delimiter),
                 "it has a quote that is not closed at the end of a field"
             );
-            if record_index == title_count {
-                shape.header_field_count = record.len();
-                detector.check_quoted_lines(record_text, 0)?;
-                return header.check_unknown_columns(schema);
-            }
-            if record.iter().all(str::is_empty) {
+            checker.check_line_count(record_text)?;
+            if record_index < title_count {
+                return if is_skipped { Ok(()) } else { checker.check_title(&record) };
+            } else if record_index == title_count {
+                return header.check_columns(schema, &options.columns);
+            } else if record.iter().all(str::is_empty) {
                 return Ok(());
             }
-            shape.check_row(line, &record, record_text)?;
-            ensure!(
-                !ends_inside_quotes || start + record_text.len() < text.len(),
-                "it has a quote that is not closed"
-            );
-            detector.check_row(line, &record, record_text)?;
-            for (index, classifier) in &mut unknown_columns {
-                classifier.add_value(record.get(*index).unwrap_or(""));
+            let mut item = None;
+            if !is_skipped {
+                checker.check_row(line, &record, record_text)?;
+                item = Some(convert_row(&Row { line, record: &record, header: &header })?);
             }
-            let ignored_cells = ignored_indexes
-                .iter()
-                .filter_map(|&index| record.get(index))
-                .filter(|cell| !cell.is_empty());
-            let ignored_hash = ignored_cells.fold(0, |seed, cell| {
-                XxHash3_128::oneshot_with_seed(u64::from(seed), cell.as_bytes()) as u32
-            });
-            let item = convert_row(&Row { line, record: &record, header: &header })?;
-            rows.push(ParsedRow { item, line, ignored_hash });
+            rows.push(ParsedRow { item, line, ignored_hash: hash_ignored_cells(&header, &record) });
             Ok(())
         };
         read_record().with_context(|| describe_line(line))?;
     }
     ensure!(!ends_inside_quotes, "{} has a quote that is not closed", describe_line(line));
-    let result = match unknown_columns.iter().find(|(_, classifier)| classifier.is_significant()) {
-        Some(&(index, _)) => Err(anyhow!(describe_significant_column(&header.names[index]))),
-        None => detector.check_file(rows.len()),
-    };
-    result.with_context(|| format!("nothing was imported from {}", path.display()))?;
+    if let Some(line) = unused_skips.first() {
+        bail!(
+            "nothing was imported: --skip-line is {line}, and no row of {path} begins in that line"
+        );
+    }
+    let row_count = rows.iter().filter(|row| row.item.is_some()).count();
+    if let Some(expected) = options.row_count.filter(|&expected| expected != row_count) {
+        bail!("nothing was imported: {path} has {row_count} rows, and --row-count is {expected}");
+    }
+    ensure!(
+        row_count > 0 || checker.detects_missing_rows() || options.assume_intact,
+        "nothing was imported: {path} has no row after its header; if the file is intact, pass --row-count 0"
+    );
     Ok(rows)
 }
 
-/// Checks the number of fields of each row. Further fields come from a delimiter inside a value, and fewer from a file
-/// that was cut off.
-struct RowShape<'a> {
+/// Attempts of earlier releases have recorded a sum of this function's results.
+fn hash_ignored_cells(header: &Header, record: &StringRecord) -> u32 {
+    let is_ignored = |&(index, cell): &(usize, &str)| {
+        !cell.is_empty() && header.find_column_name(index).is_none()
+    };
+    record.iter().enumerate().filter(is_ignored).fold(0, |seed, (_, cell)| {
+        XxHash3_128::oneshot_with_seed(u64::from(seed), cell.as_bytes()) as u32
+    })
+}
+
+/// Checks the shape of each record.
+struct RowChecker<'a> {
     header: &'a Header,
-    required_indexes: Vec<usize>,
-    /// It includes the empty fields at the end of the header.
-    header_field_count: usize,
+    schema: Schema,
+    options: &'a TableOptions,
     /// The line and the field count of the first row.
     first_row: Option<(u64, usize)>,
 }
 
-impl<'a> RowShape<'a> {
-    fn new(header: &'a Header, schema: Schema) -> Self {
-        let required_indexes =
-            schema.required.iter().filter_map(|column| header.find_index(column)).collect();
-        Self { header, required_indexes, header_field_count: 0, first_row: None }
+impl RowChecker<'_> {
+    fn detects_missing_rows(&self) -> bool {
+        self.schema.summed.is_some() || self.options.row_count.is_some()
     }
 
-    fn check_row(&mut self, line: u64, record: &StringRecord, text: &str) -> anyhow::Result<()> {
-        let column_count = self.header.names.len();
-        let is_complete = self.header.indexes.iter().all(|&(_, index)| index < record.len())
-            && (record.len() >= column_count || text.ends_with(['\r', '\n']))
-            && record.iter().skip(column_count).all(str::is_empty);
-        ensure!(is_complete, "it has {} fields, and the header has {column_count}", record.len());
-        // A delimiter inside a value moves an empty last field beyond the header, where it resembles a trailing delimiter.
-        let is_required = |index: usize| self.required_indexes.contains(&index);
-        if is_required(column_count - 1) {
-            return Ok(());
-        }
-        let field_count = record.len().max(self.header_field_count);
-        let (first_line, first_field_count) = *self.first_row.get_or_insert((line, field_count));
+    /// Two stray quotes turn the rows between them into one field.
+    fn check_line_count(&self, text: &str) -> anyhow::Result<()> {
         ensure!(
-            field_count == first_field_count,
-            "it has {} fields, and line {first_line} has {first_field_count}; quote each value that contains the delimiter",
-            record.len()
+            self.detects_missing_rows()
+                || self.options.assume_intact
+                || !text.trim_end().contains(['\r', '\n']),
+            "a quoted field has several lines, which may be rows; remove the stray quotes, or pass --row-count"
         );
-        let may_continue_number = |index: usize| {
-            is_required(index - 1)
-                && !is_required(index)
-                && record[index].starts_with(|character: char| character.is_ascii_digit())
-                && record[index].parse::<f64>().is_ok()
+        Ok(())
+    }
+
+    /// Sorting a file can move its header below rows.
+    fn check_title(&self, record: &StringRecord) -> anyhow::Result<()> {
+        let has_number = |column: &Column| {
+            let cell = self.header.find_index(column).and_then(|index| record.get(index));
+            cell.is_some_and(|cell| is_id_or_number(strip_formula(cell)))
         };
         ensure!(
-            record.len() <= self.header_field_count || !(1..column_count).any(may_continue_number),
-            "it has {} fields, and the header has {}; name each column, quote each number that contains the delimiter, or end the header with a delimiter too",
-            record.len(),
-            self.header_field_count
+            !self.schema.required.iter().all(has_number),
+            "it may be a row that precedes the header; move it, or pass its number as --skip-line"
+        );
+        Ok(())
+    }
+
+    /// A delimiter inside a value, or a missing one, moves values into other columns.
+    fn check_row(&mut self, line: u64, record: &StringRecord, text: &str) -> anyhow::Result<()> {
+        let (Self { header, schema, options, .. }, field_count) = (&*self, record.len());
+        let is_blank =
+            |index: usize| index >= header.named_count || header.blank_indexes.contains(&index);
+        if let Some(index) =
+            (0..field_count).find(|&index| is_blank(index) && !record[index].is_empty())
+        {
+            ensure!(
+                index < header.count_fields(),
+                "it has {field_count} fields, and the header has {}; quote each value that contains the delimiter",
+                header.count_fields()
+            );
+            bail!(
+                "its field {number} has a value, and no name in the header; quote each value that contains the delimiter, or pass --ignore-column {number}",
+                number = index + 1
+            );
+        }
+        if options.assume_intact {
+            return Ok(());
+        }
+        // Only a last column that can be empty lets a further delimiter resemble a final one.
+        let is_last_required = schema
+            .required
+            .iter()
+            .any(|column| header.find_index(column) == Some(header.named_count - 1));
+        let max_count = if is_last_required { usize::MAX } else { header.count_fields() };
+        ensure!(
+            (header.named_count..=max_count).contains(&field_count),
+            "it has {field_count} fields, and the header has {}, so a value may have moved into another column; \
+             correct its delimiters, or, if the file is intact, pass --assume-intact",
+            header.count_fields()
+        );
+        if let Some(name) = header.find_column_name(field_count - 1) {
+            ensure!(
+                text.ends_with(['\r', '\n'])
+                    || schema.summed.is_some_and(|column| column[0] == name),
+                "it has no line end, so the file may be cut off within its {name}; add one, or, if the file is complete, pass --assume-intact"
+            );
+        }
+        let (first_line, first_count) = *self.first_row.get_or_insert((line, field_count));
+        ensure!(
+            is_last_required || field_count == first_count,
+            "it has {field_count} fields, and line {first_line} has {first_count}, so a value may have moved into another column; \
+             correct its delimiters, or, if the file is intact, pass --assume-intact"
         );
         Ok(())
     }

@@ -19,10 +19,10 @@ pub(super) struct Notation {
     /// The digits of the smallest unit after the decimal mark: with 2, the amount 12.5 is 1250 units. An amount with a
     /// decimal mark needs it.
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(..=18))]
-    pub(super) decimals: Option<u8>,
+    decimals: Option<u8>,
     /// The decimal mark, if an amount such as 1,234 leaves it open.
     #[arg(long, value_name = "MARK", value_parser = parse_mark)]
-    pub(super) decimal_mark: Option<char>,
+    decimal_mark: Option<char>,
     /// The order of a date such as 01/02/2027.
     #[arg(long, value_name = "ORDER")]
     date_order: Option<DateOrder>,
@@ -32,7 +32,7 @@ fn parse_mark(text: &str) -> Result<char, &'static str> {
     text.parse().ok().filter(|mark| ['.', ','].contains(mark)).ok_or("expected . or ,")
 }
 
-pub(super) fn is_digits(text: &str) -> bool {
+fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
@@ -57,16 +57,16 @@ fn join_groups(text: &str) -> Option<String> {
 
 /// One reading of the text of an amount.
 #[derive(PartialEq)]
-pub(super) struct Number<'a> {
-    pub(super) is_negative: bool,
+struct Number<'a> {
+    is_negative: bool,
     whole: String,
     /// It has no trailing zero.
-    pub(super) fraction: &'a str,
-    pub(super) has_mark: bool,
+    fraction: &'a str,
+    has_mark: bool,
 }
 
 /// Reads `text` as a number with the decimal mark `mark`.
-pub(super) fn parse_number(text: &str, mark: char) -> Option<Number<'_>> {
+fn parse_number(text: &str, mark: char) -> Option<Number<'_>> {
     let negative_text = (text.strip_prefix(['-', '\u{2212}']).or_else(|| text.strip_suffix('-')))
         .or_else(|| text.strip_prefix('(')?.strip_suffix(')'));
     let number = negative_text.unwrap_or_else(|| text.strip_prefix('+').unwrap_or(text)).trim();
@@ -78,6 +78,10 @@ pub(super) fn parse_number(text: &str, mark: char) -> Option<Number<'_>> {
         fraction: fraction.trim_end_matches('0'),
         has_mark: number.contains(mark),
     })
+}
+
+pub(super) fn is_id_or_number(text: &str) -> bool {
+    parse_id(text).is_ok() || ['.', ','].into_iter().any(|mark| parse_number(text, mark).is_some())
 }
 
 /// Removes the formula with which banks keep a long number as text.
@@ -179,6 +183,21 @@ pub(super) fn parse_reference(text: &str) -> anyhow::Result<u128> {
         )
     };
     Ok(parse_id(text).unwrap_or_else(|_| compute_hash(normalize_text().as_bytes())))
+}
+
+/// Like [`parse_reference`], but refuses text without a letter, and text after a spreadsheet's apostrophe. A program may have
+/// made either from a reference that an earlier file has in its original form.
+pub(super) fn parse_unique_reference(text: &str) -> anyhow::Result<u128> {
+    let reference = parse_reference(text)?;
+    let is_text = text.contains(char::is_alphabetic)
+        && !text.starts_with(['\'', '\u{2019}', '='])
+        && text.replace(',', ".").parse::<f64>().is_err();
+    ensure!(
+        is_text || parse_id(text).is_ok(),
+        "it may be a formatted number or text, which would not match its original form; write it as in earlier imports, \
+         and pass --literal-references if that is this form"
+    );
+    Ok(reference)
 }
 
 pub(super) fn compute_hash(bytes: &[u8]) -> u128 {

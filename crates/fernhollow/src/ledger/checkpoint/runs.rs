@@ -68,6 +68,7 @@ impl ChunkKind {
 pub(in crate::ledger) enum TableGroup {
     UserData = 1,
     References = 2,
+    Jobs = 3,
     Holds = 1 << 4,
     Statuses = 1 << 13,
 }
