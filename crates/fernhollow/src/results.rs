@@ -58,9 +58,9 @@ define_codes! {
         ItemCountOutOfRange = 5, "item_count_out_of_range",
             "a batch has 1 to 8000 items, and a summary query has none";
         MalformedItems = 6, "malformed_items", "the body does not encode exactly item_count items";
-        OperatorRequired = 7, "operator_required", "only an operator may delete, import or index history, or set limits";
+        OperatorRequired = 7, "operator_required", "only an operator may delete, import, load or index history, or set limits";
         OpOutOfRange = 8, "op_out_of_range", "the request names an op that the history has not reached";
-        FutureTime = 9, "future_time", "the requested timestamp of the deletion is after log time";
+        FutureTime = 9, "future_time", "the requested timestamp of the deletion or of the loaded history is after log time";
         DataDamaged = 10, "data_damaged",
             "the stored history of an id is unreadable, and an earlier attempt with that id may have executed";
         MemoryLimitReached = 11, "memory_limit_reached",
@@ -74,6 +74,8 @@ define_codes! {
         UploadMismatch = 15, "upload_mismatch",
             "the staged rows have expired, are not in order, or lack the count, the sum or the hash of the commit";
         TooManyUploads = 16, "too_many_uploads", "256 imports are already staging or running";
+        HistoryOutOfOrder = 17, "history_out_of_order",
+            "history can be loaded only into a ledger that has had no other write, in the order of its times, and from one command";
     }
 }
 

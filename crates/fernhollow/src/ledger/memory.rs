@@ -17,7 +17,7 @@ use zerocopy::Unalign;
 use super::tables::Tables;
 use crate::records::{Account, AccountControls, AccountUpdate, Transfer};
 use crate::wire::jobs::{JobPart, JobWrite};
-use crate::wire::{PackedTransfers, Write, count_plain_transfers};
+use crate::wire::{PackedTransfers, Write, count_plain_transfers, split_past_write};
 
 /// An account's part of the hash table, and its totals.
 const TABLE_BYTES_PER_ACCOUNT: u64 = 53;
@@ -64,6 +64,12 @@ pub(super) fn estimate_request_memory(request: &[u8]) -> RequestMemory {
         return RequestMemory {
             unsaved_bytes: count as u64 * BYTES_PER_RECORD,
             ..RequestMemory::default()
+        };
+    }
+    if let Some((_, batch)) = split_past_write(request) {
+        return RequestMemory {
+            limit_policy: LimitPolicy::Refuse,
+            ..estimate_request_memory(batch)
         };
     }
     let (status_count, other_bytes) = match Write::decode(request) {

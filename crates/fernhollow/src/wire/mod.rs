@@ -122,6 +122,9 @@ pub enum Operation {
     /// A read whose item is a [`JobQuery`]. Its reply has a [`JobStatus`](jobs::JobStatus), followed by
     /// [`ResultSpan`](jobs::ResultSpan)s.
     ReadJob = 37,
+    /// A write whose item is a [`PastWrite`], followed by a whole [`Operation::CreateAccounts`] or
+    /// [`Operation::CreateTransfers`] request.
+    LoadHistory = 38,
 }
 
 define_records! {
@@ -144,6 +147,13 @@ define_records! {
         first_bucket: u64,
         /// The reply has at most this many holds, and at most [`MAX_BATCH_SIZE`].
         max_count: u64,
+    }
+    /// The time and the position at which a batch of another ledger's history executes.
+    PastWrite {
+        /// In Unix nanoseconds.
+        timestamp_ns: u64,
+        /// The current [`Summary::transfer_count`](crate::Summary::transfer_count).
+        expected_transfer_count: u64,
     }
     /// The condition under which a batch of transfers executes. By creating an account, one client can thus fence
     /// the batches of another, also those that are already in transit.
@@ -239,6 +249,20 @@ pub fn encode_transfers(transfers: &[Transfer]) -> Vec<u8> {
 pub fn encode_guarded_transfers(guard: TransferGuard, transfers: &[Transfer]) -> Vec<u8> {
     [encode_request(Operation::CreateGuardedTransfers, &[guard]), encode_transfers(transfers)]
         .concat()
+}
+
+/// Returns the parts of a valid [`Operation::LoadHistory`] request. The inner request is not decoded beyond its header.
+#[inline]
+pub(crate) fn split_past_write(body: &[u8]) -> Option<(PastWrite, &[u8])> {
+    let (header, item) = decode_request_header(body).ok()?;
+    if header.operation != Operation::LoadHistory as u8 || header.item_count != 1 {
+        return None;
+    }
+    let (write, request) = PastWrite::read_from_prefix(item).ok()?;
+    let operation = decode_request_header(request).ok()?.0.operation;
+    [Operation::CreateAccounts as u8, Operation::CreateTransfers as u8]
+        .contains(&operation)
+        .then_some((write, request))
 }
 
 /// Returns the number of transfers whose request has at most `max_request_bytes` in any case.

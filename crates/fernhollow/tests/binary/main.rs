@@ -19,6 +19,7 @@ mod full_disk;
 mod history;
 mod import;
 mod import_files;
+mod import_history;
 mod import_model;
 mod import_repetitions;
 mod ledger_fixture;

@@ -16,7 +16,6 @@ use vsrlog::{ApplyContext, ClientIdentity, OpNumber, StateMachine, Timestamp};
 
 use super::accounts::look_up_accounts;
 use super::compute_batch_size;
-use super::job::JobOptions;
 
 /// No rule that an import can reach depends on the time.
 const TIME_MS: u64 = 1_800_000_000_000;
@@ -192,7 +191,7 @@ pub(super) async fn predict_accounts(
 pub(super) async fn predict_rows(
     client: &LedgerClient,
     rows: &[JobRow],
-    options: JobOptions,
+    is_operator: bool,
 ) -> anyhow::Result<Vec<TransferResult>> {
     let (mut ids, mut references) = (Vec::new(), BTreeMap::<u32, Vec<u128>>::new());
     for JobRow { transfer, .. } in rows {
@@ -218,6 +217,6 @@ pub(super) async fn predict_rows(
     }
     let mut ledger = LocalLedger::new()?;
     ledger.copy_state(&states, &used_references)?;
-    ledger.context.caller = ClientIdentity::new(0, options.is_operator);
+    ledger.context.caller = ClientIdentity::new(0, is_operator);
     ledger.run_job(rows)
 }

@@ -164,8 +164,9 @@ impl Importer<'_> {
             }
             if self.options.is_dry_run {
                 let mut predicted = results.clone();
-                for (row, result) in
-                    rows.iter().zip(dry_run::predict_rows(self.client, &rows, self.options).await?)
+                for (row, result) in rows
+                    .iter()
+                    .zip(dry_run::predict_rows(self.client, &rows, self.options.is_operator).await?)
                 {
                     predicted[row.index as usize] = Some(RowResult { result, transfer_id: None });
                 }

@@ -1,10 +1,11 @@
-//! `fernhollow import`: accounts, opening balances and transfers from CSV. It checks the whole file before it sends a row.
+//! `fernhollow import`: accounts, opening balances, transfers and another ledger's history from CSV. It checks the whole file before it sends a row.
 
 mod accounts;
 mod columns;
 #[cfg(test)]
 mod damage_tests;
 mod dry_run;
+mod history;
 mod job;
 mod old_attempts;
 mod report;
@@ -29,7 +30,13 @@ use super::{parse_id, run_with_ledger, run_with_role};
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Create accounts from the columns account and, optionally, ledger, code, flags and user_data.
-    Accounts(FileArguments),
+    Accounts {
+        /// Create them at this past time as an operator, which `import history` requires.
+        #[arg(long, value_name = "TIME", value_parser = values::parse_past_time)]
+        created_at: Option<u64>,
+        #[command(flatten)]
+        arguments: FileArguments,
+    },
     /// Book the columns account and balance against one account.
     Balances {
         /// The account that pays the positive balances, and receives the negative ones.
@@ -43,6 +50,14 @@ pub(crate) enum Command {
     },
     /// Execute the columns from, to and amount and, optionally, ledger, code, user_data, value_date, and reference or unique_reference.
     Transfers(TransferArguments),
+    /// As an operator, load another ledger's transfers into a new ledger, with their columns time and id.
+    History {
+        /// Accept ids that are no UUIDv7 or ULID of their time. Each becomes the reference of a transfer with a new id.
+        #[arg(long)]
+        ids_as_references: bool,
+        #[command(flatten)]
+        arguments: AmountArguments,
+    },
     /// Show the progress of an import of balances or transfers, and write its stored results.
     Status {
         #[command(flatten)]
@@ -75,18 +90,26 @@ pub(crate) struct FileArguments {
 }
 
 #[derive(clap::Args)]
-pub(crate) struct TransferArguments {
+pub(crate) struct AmountArguments {
     #[command(flatten)]
     file: FileArguments,
-    /// Identifies the file for ever, such as payroll-2027-01. Each of its rows succeeds at most once.
-    #[arg(long)]
-    name: String,
     /// The sum of the amounts according to the file's producer, in the file's notation. It detects missing and damaged rows.
     #[arg(long, value_name = "AMOUNT", allow_hyphen_values = true)]
     control_sum: Option<String>,
     /// Import the file without that check.
     #[arg(long, conflicts_with = "control_sum")]
     no_control_sum: bool,
+    #[command(flatten)]
+    notation: Notation,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct TransferArguments {
+    #[command(flatten)]
+    amounts: AmountArguments,
+    /// Identifies the file for ever, such as payroll-2027-01. Each of its rows succeeds at most once.
+    #[arg(long)]
+    name: String,
     /// Accept a unique_reference that may be a reformatted one, such as 4711.0 or 2027-001, as it is written.
     #[arg(long)]
     literal_references: bool,
@@ -96,8 +119,6 @@ pub(crate) struct TransferArguments {
     /// Use the operator's certificate, with which an opening balance may exceed the limit of any account.
     #[arg(long)]
     operator: bool,
-    #[command(flatten)]
-    notation: Notation,
 }
 
 #[derive(clap::Args)]
@@ -127,30 +148,46 @@ impl FileArguments {
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
     let (file, arguments) = match command {
-        Command::Accounts(arguments) => {
+        Command::Accounts { created_at, arguments } => {
             let (rows, mut report) = (rows::read_accounts(&arguments)?, arguments.create_report()?);
-            run_with_ledger(&arguments.client, async |client| {
-                accounts::import_accounts(&client, &rows, arguments.dry_run, &mut report).await
+            run_with_role(&arguments.client, created_at.is_some(), async |client| {
+                accounts::import_accounts(
+                    &client,
+                    &rows,
+                    created_at,
+                    arguments.dry_run,
+                    &mut report,
+                )
+                .await
             })?;
             return report.print_outcome(arguments.format);
         }
         Command::Status { arguments, result_file } => return show_status(&arguments, result_file),
+        Command::History { ids_as_references, arguments } => {
+            let (rows, file) =
+                (rows::read_history(&arguments, ids_as_references)?, &arguments.file);
+            let mut report = file.create_report()?;
+            run_with_role(&file.client, true, async |client| {
+                history::load_history(&client, &rows, file.dry_run, &mut report).await
+            })?;
+            return report.print_outcome(file.format);
+        }
         Command::Cancel(arguments) => return cancel_import(&arguments),
         Command::Balances { against, allow_used_accounts, arguments } => {
-            (rows::read_balances(&arguments, against, allow_used_accounts)?, arguments)
+            (rows::read_balances(&arguments.amounts, against, allow_used_accounts)?, arguments)
         }
         Command::Transfers(arguments) => (rows::read_transfers(&arguments)?, arguments),
     };
     let options = JobOptions {
-        is_dry_run: arguments.file.dry_run,
+        is_dry_run: arguments.amounts.file.dry_run,
         is_operator: arguments.operator,
         allows_changed_ignored_cells: arguments.allow_changed_ignored_cells,
     };
-    let mut report = arguments.file.create_report()?;
-    run_with_role(&arguments.file.client, arguments.operator, async |client| {
+    let mut report = arguments.amounts.file.create_report()?;
+    run_with_role(&arguments.amounts.file.client, arguments.operator, async |client| {
         import_file(&client, JobName(&arguments.name), &file, options, &mut report).await
     })?;
-    report.print_outcome(arguments.file.format)
+    report.print_outcome(arguments.amounts.file.format)
 }
 
 fn show_status(arguments: &NameArguments, result_path: Option<PathBuf>) -> anyhow::Result<()> {

@@ -2,16 +2,16 @@
 
 use anyhow::{Context, bail, ensure};
 use fernhollow::wire::jobs::JobRow;
-use fernhollow::{Account, Transfer};
+use fernhollow::{Account, Transfer, compose_transfer_id, get_id_time_ms};
 use foldhash::HashMap;
 
 use super::columns::{Column, Schema};
 use super::old_attempts::MARKER_LEDGER;
 use super::table::{ParsedRow, Row, read_rows};
-use super::values::{parse_account_id, parse_reference, parse_unique_reference};
-use super::{FileArguments, TransferArguments};
+use super::values::{parse_account_id, parse_past_time, parse_reference, parse_unique_reference};
+use super::{AmountArguments, FileArguments, TransferArguments};
 use crate::commands::balance::{ACCOUNT_COLUMNS, ACCOUNT_FLAG_NAMES};
-use crate::commands::transfer_rows;
+use crate::commands::{parse_id, transfer_rows};
 
 const ACCOUNT: Column = &["account", "account_id"];
 /// In a file that does not list accounts, `id` would be a row number.
@@ -27,6 +27,8 @@ const USER_DATA: Column = &["user_data"];
 const REFERENCE: Column = &["reference"];
 const UNIQUE_REFERENCE: Column = &["unique_reference"];
 const VALUE_DATE: Column = &["value_date", "date"];
+const TIME: Column = &["time"];
+const ID: Column = &["id"];
 const RESULT: Column = &["result"];
 const CONTROLS: Column = &["controls"];
 const OVERDRAFT_LIMIT: Column = &["overdraft_limit"];
@@ -49,6 +51,24 @@ const TRANSFER_SCHEMA: Schema = Schema {
     summed: Some(AMOUNT),
     exported: transfer_rows::COLUMNS,
 };
+const HISTORY_SCHEMA: Schema = Schema {
+    required: &[FROM, TO, AMOUNT, TIME, ID],
+    optional: &[LEDGER, CODE, USER_DATA, VALUE_DATE, REFERENCE, RESULT, FLAGS],
+    ..TRANSFER_SCHEMA
+};
+
+/// The id window around the time of a loaded transfer, unless a budget shortens it.
+const MAX_ID_AGE_MS: u64 = 86_400_000;
+const MAX_ID_LEAD_MS: u64 = 60_000;
+/// The version and the variant of a UUIDv7.
+const ROW_ID_MARK: u128 = 0x7000_8000_0000_0000_0000;
+
+/// A transfer of another ledger.
+#[derive(Clone, Copy)]
+pub(super) struct PastTransfer {
+    pub(super) timestamp_ns: u64,
+    pub(super) transfer: Transfer,
+}
 
 /// The rows of an import of transfers or opening balances. A row's position is its index in the job.
 pub(super) struct ImportFile {
@@ -165,7 +185,7 @@ pub(super) fn read_accounts(arguments: &FileArguments) -> anyhow::Result<Vec<Par
 }
 
 /// Returns a transfer with the ledger and the value date of `row`.
-fn read_common_fields(row: &Row<'_>, arguments: &TransferArguments) -> anyhow::Result<Transfer> {
+fn read_common_fields(row: &Row<'_>, arguments: &AmountArguments) -> anyhow::Result<Transfer> {
     Ok(Transfer {
         ledger: parse_integer(row, LEDGER)?.unwrap_or(arguments.file.ledger),
         value_date: row
@@ -175,12 +195,12 @@ fn read_common_fields(row: &Row<'_>, arguments: &TransferArguments) -> anyhow::R
     })
 }
 
-fn select_schema(arguments: &TransferArguments, schema: Schema) -> Schema {
+fn select_schema(arguments: &AmountArguments, schema: Schema) -> Schema {
     Schema { summed: schema.summed.filter(|_| arguments.control_sum.is_some()), ..schema }
 }
 
 pub(super) fn read_balances(
-    arguments: &TransferArguments,
+    arguments: &AmountArguments,
     against_id: u128,
     allows_used_accounts: bool,
 ) -> anyhow::Result<ImportFile> {
@@ -219,56 +239,86 @@ pub(super) fn read_balances(
     })
 }
 
-pub(super) fn read_transfers(arguments: &TransferArguments) -> anyhow::Result<ImportFile> {
-    let (mut lines, mut sum) = (HashMap::default(), 0);
-    let parse_unique =
-        if arguments.literal_references { parse_reference } else { parse_unique_reference };
+/// Returns the transfer of `row`, without its id and its unique reference.
+fn read_transfer(row: &Row<'_>, arguments: &AmountArguments) -> anyhow::Result<Transfer> {
+    check_cell(row, RESULT, "ok", "an import would pay this declined transfer; remove the row")?;
+    check_cell(row, FLAGS, "", "an import executes only transfers without flags")?;
     let parse_amount = |text: &str| {
         let amount = u64::try_from(arguments.notation.parse_amount(text)?).ok();
         amount.filter(|&amount| amount > 0).context("expected an amount above zero")
     };
+    Ok(Transfer {
+        debit_account_id: row.parse_required(FROM, parse_account_id)?,
+        credit_account_id: row.parse_required(TO, parse_account_id)?,
+        amount: row.parse_required(AMOUNT, parse_amount)?,
+        code: parse_integer(row, CODE)?.unwrap_or(0),
+        reference: row.parse_optional(REFERENCE, parse_reference)?.unwrap_or(0),
+        user_data: parse_integer(row, USER_DATA)?.unwrap_or(0),
+        ..read_common_fields(row, arguments)?
+    })
+}
+
+pub(super) fn read_transfers(arguments: &TransferArguments) -> anyhow::Result<ImportFile> {
+    let parse_unique =
+        if arguments.literal_references { parse_reference } else { parse_unique_reference };
+    let (arguments, mut lines, mut sum) = (&arguments.amounts, HashMap::default(), 0);
     let rows =
         read_rows(&arguments.file.table, select_schema(arguments, TRANSFER_SCHEMA), |row| {
-            check_cell(
-                row,
-                RESULT,
-                "ok",
-                "an import would pay this declined transfer; remove the row",
-            )?;
-            check_cell(row, FLAGS, "", "an import executes only transfers without flags")?;
-            let reference = row.parse_optional(REFERENCE, parse_reference)?;
-            let unique_reference = row.parse_optional(UNIQUE_REFERENCE, parse_unique)?;
-            ensure!(
-                reference.is_none() || unique_reference.is_none(),
-                "it has both a reference and a unique_reference"
-            );
-            let transfer = Transfer {
-                debit_account_id: row.parse_required(FROM, parse_account_id)?,
-                credit_account_id: row.parse_required(TO, parse_account_id)?,
-                amount: row.parse_required(AMOUNT, parse_amount)?,
-                code: parse_integer(row, CODE)?.unwrap_or(0),
-                flags: unique_reference.map_or(0, |_| Transfer::UNIQUE_REFERENCE),
-                reference: reference.or(unique_reference).unwrap_or(0),
-                user_data: parse_integer(row, USER_DATA)?.unwrap_or(0),
-                ..read_common_fields(row, arguments)?
-            };
-            // A later run could pay the second row, once the ledger has forgotten the reference.
-            if let Some(reference) = unique_reference {
-                check_repetition(
-                    &mut lines,
-                    (transfer.ledger, reference),
-                    row,
-                    "unique_reference",
-                )?;
-            }
+            let transfer = read_transfer(row, arguments)?;
             sum += i128::from(transfer.amount);
-            Ok(transfer)
+            let Some(reference) = row.parse_optional(UNIQUE_REFERENCE, parse_unique)? else {
+                return Ok(transfer);
+            };
+            ensure!(transfer.reference == 0, "it has both a reference and a unique_reference");
+            // A later run could pay the second row, once the ledger has forgotten the reference.
+            check_repetition(&mut lines, (transfer.ledger, reference), row, "unique_reference")?;
+            Ok(Transfer { flags: Transfer::UNIQUE_REFERENCE, reference, ..transfer })
         })?;
     check_control_sum(arguments, sum)?;
     Ok(ImportFile { rows, against_id: None, requires_unused_accounts: false })
 }
 
-fn check_control_sum(arguments: &TransferArguments, sum: i128) -> anyhow::Result<()> {
+/// The other ledger has applied its own limits, so each transfer has `allow_overdraft`.
+pub(super) fn read_history(
+    arguments: &AmountArguments,
+    has_ids_as_references: bool,
+) -> anyhow::Result<Vec<ParsedRow<PastTransfer>>> {
+    let (mut lines, mut sum, mut previous_ns) = (HashMap::default(), 0, 0);
+    let rows = read_rows(&arguments.file.table, select_schema(arguments, HISTORY_SCHEMA), |row| {
+        let mut transfer =
+            Transfer { flags: Transfer::ALLOW_OVERDRAFT, ..read_transfer(row, arguments)? };
+        let timestamp_ns =
+            row.parse_required(TIME, |text| parse_past_time(text).map_err(anyhow::Error::msg))?;
+        ensure!(
+            std::mem::replace(&mut previous_ns, timestamp_ns) <= timestamp_ns,
+            "its time is before that of the previous row; sort the file by time"
+        );
+        let time_ms = timestamp_ns / 1_000_000;
+        let id = if has_ids_as_references {
+            ensure!(
+                transfer.reference == 0,
+                "its id would replace its reference; pass --ignore-column for that column"
+            );
+            transfer.reference = row.parse_required(ID, parse_reference)?;
+            transfer.id = compose_transfer_id(time_ms, ROW_ID_MARK | lines.len() as u128);
+            transfer.reference
+        } else {
+            let id_times_ms = time_ms.saturating_sub(MAX_ID_AGE_MS)..=time_ms + MAX_ID_LEAD_MS;
+            transfer.id = row.parse_required(ID, |text| {
+                let id = parse_id(text).ok().filter(|&id| id_times_ms.contains(&get_id_time_ms(id)));
+                id.context("expected a UUIDv7 or ULID from a day before to a minute after the row's time; for other ids, pass --ids-as-references")
+            })?;
+            transfer.id
+        };
+        check_repetition(&mut lines, id, row, "id")?;
+        sum += i128::from(transfer.amount);
+        Ok(PastTransfer { timestamp_ns, transfer })
+    })?;
+    check_control_sum(arguments, sum)?;
+    Ok(rows)
+}
+
+fn check_control_sum(arguments: &AmountArguments, sum: i128) -> anyhow::Result<()> {
     let path = arguments.file.table.file.display();
     let Some(text) = &arguments.control_sum else {
         ensure!(

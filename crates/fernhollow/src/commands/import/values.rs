@@ -3,7 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::commands::{parse_date, parse_id};
+use crate::commands::{parse_date, parse_id, parse_time};
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub(super) enum DateOrder {
@@ -162,6 +162,28 @@ impl Notation {
     }
 }
 
+/// Parses a date, which stands for its midnight in UTC, or a time with its zone, into Unix nanoseconds.
+pub(super) fn parse_past_time(text: &str) -> Result<u64, String> {
+    let parse_text = || {
+        let Some((date, time)) = text.split_once([' ', 'T']) else {
+            return parse_time(&format!("{text}T00:00:00Z")).ok();
+        };
+        let (clock, zone) = time.split_at(time.find(['Z', '+', '-'])?);
+        let local_ns = parse_time(&format!("{date}T{}Z", clock.trim_end())).ok()?;
+        let digits = zone[1..].replace(':', "");
+        let offset_minutes = match (zone, digits.len()) {
+            ("Z", _) => 0,
+            (_, 2 | 4) if is_digits(&digits) && !zone.starts_with('Z') => {
+                60 * digits[..2].parse::<i64>().ok()? + digits[2..].parse().unwrap_or(0)
+            }
+            _ => return None,
+        };
+        let sign = if zone.starts_with('-') { 1 } else { -1 };
+        local_ns.checked_add_signed(sign * offset_minutes * 60_000_000_000)
+    };
+    parse_text().ok_or_else(|| "expected a date, or a time with its zone, such as 2024-03-01 or 2024-03-01T09:30:00+01:00".to_owned())
+}
+
 pub(super) fn parse_account_id(text: &str) -> anyhow::Result<u128> {
     parse_id(text).map_err(anyhow::Error::msg)
 }
@@ -257,6 +279,24 @@ mod tests {
         let read_with_mark =
             |mark| Notation { decimal_mark: Some(mark), ..notation }.parse_amount("1.000").unwrap();
         assert_eq!((read_with_mark('.'), read_with_mark(',')), (100, 100_000));
+    }
+
+    #[test]
+    fn past_time_needs_its_zone_unless_it_is_a_date() {
+        for text in [
+            "2024-03-01",
+            "2024-03-01T00:00:00Z",
+            "2024-03-01 01:00:00.000+01",
+            "2024-02-29T18:30:00-05:30",
+            "2024-03-01 02:00:00 +0200",
+        ] {
+            assert_eq!(parse_past_time(text), Ok(1_709_251_200_000_000_000), "{text:?}");
+        }
+        for text in
+            ["2024-03-01 00:00:00", "01/03/2024", "2024-03-01T00:00:00Z01", "2024-03-01T00:00:00+1"]
+        {
+            assert!(parse_past_time(text).is_err(), "{text:?} was accepted");
+        }
     }
 
     #[test]

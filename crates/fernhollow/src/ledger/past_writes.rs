@@ -1,0 +1,49 @@
+//! Loads another ledger's history into a new ledger.
+//!
+//! A loaded batch executes by the ordinary rules, with its past time in place of log time. Those times ascend, and precede
+//! every other write, so the journal, the id window and all reads by time need no rule of their own.
+
+use vsrlog::{ApplyContext, Timestamp};
+
+use super::{Ledger, THIRD_VERSION, get_rule_version};
+use crate::results::Refusal;
+use crate::wire::{PastWrite, split_past_write};
+
+/// Returns the batch that `request` loads and its context, or else `request` and `context` themselves.
+#[inline]
+pub(super) fn unwrap_request<'a>(
+    context: &ApplyContext,
+    request: &'a [u8],
+) -> (ApplyContext, &'a [u8], Option<PastWrite>) {
+    let mut context = *context;
+    match split_past_write(request).filter(|_| get_rule_version(&context) >= THIRD_VERSION) {
+        Some((write, batch)) => {
+            context.timestamp = Timestamp(write.timestamp_ns.min(context.timestamp.0));
+            (context, batch, Some(write))
+        }
+        None => (context, request, None),
+    }
+}
+
+impl Ledger {
+    /// Returns why `write` is refused. `context` is that of [`unwrap_request`].
+    pub(super) fn check_past_write(
+        &self,
+        context: &ApplyContext,
+        write: PastWrite,
+    ) -> Result<(), Refusal> {
+        let counters = &self.counters;
+        if !context.has_operator_permission() {
+            Err(Refusal::OperatorRequired)
+        } else if write.timestamp_ns != context.timestamp.0 {
+            Err(Refusal::FutureTime)
+        } else if counters.write_op != self.last_loaded_op
+            || write.timestamp_ns < counters.timestamp_ns
+            || write.expected_transfer_count != counters.transfer_count
+        {
+            Err(Refusal::HistoryOutOfOrder)
+        } else {
+            Ok(())
+        }
+    }
+}
