@@ -1,5 +1,7 @@
 # Importing CSV exactly once
 
+`import-jobs.md` has the design that replaced both of these. Commit `0230f188` has the last of their code.
+
 ## Problem
 
 A migration of 3 million bank rows needed a program of its own, because the command took 72 ms for each transfer. A loader must survive an interruption, and a

@@ -79,3 +79,19 @@ tables of accounts was not measured.
 - A primary that started while a member was down does not know its limit. That member then pauses its replay during each checkpoint, which suffices
   for intervals of up to twice its own with their overrun.
 - Retained replies affect results, and `max_queue_bytes` must be equal on all replicas, so neither follows the limit.
+
+## What must continue at the limit
+
+A trial filled a ledger with references. It could then freeze no account, 83% of its plain transfers failed beside 10% of holds, and only the log reported the limit.
+
+A freeze is now admitted from a reserve, which is half of the working memory that no account may take. Only the first update of an account counts, because a later one adds no status.
+
+Plain transfers failed because the primary replaced the whole request in which the client had merged them with holds.
+
+| Option | Why not, or why |
+|---|---|
+| The client sends the other calls again. | They would execute after its later calls, which breaks the order of a client's writes. |
+| The client merges only calls of one kind. | Alternating holds and posts would get batches of about two calls, also far from the limit (calculated). |
+| The primary keeps the request, and marks it. | Chosen. The ledger leaves the holds and references undecided, and executes the rest. It costs a copy of the request, and only at the limit. |
+
+`status` fails while the primary's last refused request would still not fit. That is a recorded fact, whereas a threshold would depend on the size of the batches.

@@ -124,9 +124,9 @@ fn dry_run_predicts_the_result_file_and_changes_nothing() {
     );
     cluster.run_client("transfer --from 2 --to 1 --amount 30 --pending --unique-reference 8");
     cluster.run_client("update-account 4 --credits-frozen true");
-    let rows = "from,to,amount,unique_reference\n2,3,71,\n2,3,70,7\n\n1,3,1,8\n1,4,1,\n1,9,1,\n1,2,5,\n2,3,5,\nTotal,,153,\n";
+    let rows = "from,to,amount,unique_reference\n2,3,71,\n2,3,70,7\n\n1,3,1,8\n1,4,1,\n1,9,1,\n1,2,5,\n2,3,5,\nTotal,,154,\n";
     let arguments = format!(
-        "transfers --name rent --control-sum 153 --skip-line 10 --result-file {}",
+        "transfers --name rent --control-sum 154 --skip-line 10 --result-file {}",
         path.display()
     );
     let expected = [

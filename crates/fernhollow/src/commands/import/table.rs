@@ -321,7 +321,7 @@ impl RowChecker<'_> {
         ensure!(
             (header.named_count..=max_count).contains(&field_count),
             "it has {field_count} fields, and the header has {}, so a value may have moved into another column; \
-             correct its delimiters, or, if the file is intact, pass --assume-intact",
+             correct its delimiters, pass --skip-line if it is no row, or, if the file is intact, pass --assume-intact",
             header.count_fields()
         );
         if let Some(name) = header.find_column_name(field_count - 1) {
