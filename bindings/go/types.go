@@ -831,7 +831,7 @@ const (
 	// The id is outside the id window, and the history that would show an earlier attempt is deleted.
 	TransferResultIDHistoryDeleted TransferResult = 15
 
-	// The id has the form that the ledger gives to the release of an expired hold.
+	// The id has the form that the ledger gives to the release of an expired hold, or to a row of an import.
 	TransferResultIDReserved TransferResult = 16
 
 	// The flags cannot be combined, or keep_open lacks post_pending.
@@ -881,6 +881,9 @@ const (
 
 	// A replica has no memory for the hold or the unique reference of this transfer or its chain; the id stays undecided.
 	TransferResultMemoryLimitReached TransferResult = 32
+
+	// An import books an opening balance to an account that already has a transfer.
+	TransferResultAccountHasTransfers TransferResult = 33
 
 	// The transfer was not found, or release 0.1.0 did not keep its result.
 	TransferResultUnknown TransferResult = 255
@@ -955,6 +958,8 @@ func (value TransferResult) String() string {
 		return "reference_limit_reached"
 	case TransferResultMemoryLimitReached:
 		return "memory_limit_reached"
+	case TransferResultAccountHasTransfers:
+		return "account_has_transfers"
 	case TransferResultUnknown:
 		return "unknown"
 	}

@@ -58,6 +58,7 @@
 #define VsrlogTransferResult_HoldLimitReached 30
 #define VsrlogTransferResult_ReferenceLimitReached 31
 #define VsrlogTransferResult_MemoryLimitReached 32
+#define VsrlogTransferResult_AccountHasTransfers 33
 #define VsrlogTransferResult_Unknown 255
 
 /**

@@ -38,7 +38,7 @@ public enum TransferResult {
     LINKED_CHAIN_OPEN(14),
     /** The id is outside the id window, and the history that would show an earlier attempt is deleted. */
     ID_HISTORY_DELETED(15),
-    /** The id has the form that the ledger gives to the release of an expired hold. */
+    /** The id has the form that the ledger gives to the release of an expired hold, or to a row of an import. */
     ID_RESERVED(16),
     /** The flags cannot be combined, or keep_open lacks post_pending. */
     FLAGS_ARE_MUTUALLY_EXCLUSIVE(17),
@@ -72,6 +72,8 @@ public enum TransferResult {
     REFERENCE_LIMIT_REACHED(31),
     /** A replica has no memory for the hold or the unique reference of this transfer or its chain; the id stays undecided. */
     MEMORY_LIMIT_REACHED(32),
+    /** An import books an opening balance to an account that already has a transfer. */
+    ACCOUNT_HAS_TRANSFERS(33),
     /** The transfer was not found, or release 0.1.0 did not keep its result. */
     UNKNOWN(255);
 
