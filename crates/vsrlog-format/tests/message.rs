@@ -231,6 +231,8 @@ fn create_samples() -> Vec<Message> {
         Payload::RequestBodyFence(BodyFence { boot_id, requested_at: Instant(1) }),
         Payload::BodyFence(BodyFence { boot_id, requested_at: Instant(1) }),
         Payload::ChunkUnavailable(ChunkRequest { id }),
+        Payload::RequestChunkFence(BodyFence { boot_id, requested_at: Instant(1) }),
+        Payload::ChunkFence(BodyFence { boot_id, requested_at: Instant(1) }),
         Payload::RequestMembership(NoFields {}),
         Payload::ConfirmEpoch(NoFields {}),
         Payload::ConfirmEpochOk(EpochConfirmation { boots_checksum }),

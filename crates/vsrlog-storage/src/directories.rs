@@ -123,29 +123,39 @@ fn decode_path(field: &[u8]) -> PathBuf {
 
 /// Syncs `directory`, and each regular file and directory below it that this user may read.
 pub(crate) fn sync_all_paths(directory: &Path) -> io::Result<()> {
-    let mut paths = Vec::new();
-    list_paths(directory, &mut paths)?;
-    sync_paths(&paths, || Ok(rustix::fs::syncfs(File::open(directory)?)?), sync_path)
+    let list = |max_count| {
+        let mut paths = Vec::new();
+        list_paths(directory, max_count, &mut paths).map(|()| paths)
+    };
+    sync_paths(list, || Ok(rustix::fs::syncfs(File::open(directory)?)?), sync_path)
 }
 
+/// `list` may stop once it has more paths than its argument, because a long history has millions of files.
 fn sync_paths(
-    paths: &[PathBuf],
+    list: impl Fn(usize) -> io::Result<Vec<PathBuf>>,
     sync_file_system: impl FnOnce() -> io::Result<()>,
     mut sync_file: impl FnMut(&Path) -> io::Result<()>,
 ) -> io::Result<()> {
-    // `syncfs` also reports an old error of another program's file. `fsync` reports only those of its own file.
-    if paths.len() > MAX_FSYNC_COUNT && sync_file_system().is_ok() {
-        return Ok(());
+    let mut paths = list(MAX_FSYNC_COUNT)?;
+    if paths.len() > MAX_FSYNC_COUNT {
+        // `syncfs` also reports an old error of another program's file. `fsync` reports only those of its own file.
+        if sync_file_system().is_ok() {
+            return Ok(());
+        }
+        paths = list(usize::MAX)?;
     }
     paths.iter().try_for_each(|path| sync_file(path))
 }
 
-fn list_paths(directory: &Path, paths: &mut Vec<PathBuf>) -> io::Result<()> {
+fn list_paths(directory: &Path, max_count: usize, paths: &mut Vec<PathBuf>) -> io::Result<()> {
     for entry in skip_unsupported(directory.read_dir(), directory)?.into_iter().flatten() {
+        if paths.len() > max_count {
+            break;
+        }
         let entry = entry?;
         let file_type = entry.file_type()?;
         if file_type.is_dir() {
-            list_paths(&entry.path(), paths)?;
+            list_paths(&entry.path(), max_count, paths)?;
         } else if file_type.is_file() {
             paths.push(entry.path());
         }
@@ -183,7 +193,12 @@ mod tests {
             fsync_count += 1;
             Ok(())
         };
-        sync_paths(&vec![PathBuf::new(); path_count], sync_file_system, sync_file).unwrap();
+        sync_paths(
+            |max_count| Ok(vec![PathBuf::new(); path_count.min(max_count.saturating_add(1))]),
+            sync_file_system,
+            sync_file,
+        )
+        .unwrap();
         (syncfs_count, fsync_count)
     }
 
@@ -198,7 +213,8 @@ mod tests {
     fn only_an_error_of_its_own_file_fails_the_sync_of_a_large_directory() {
         let create_error = || Err(ErrorKind::StorageFull.into());
         assert_eq!(count_syncs(4097, create_error()), (1, 4097));
-        sync_paths(&vec![PathBuf::new(); 4097], create_error, |_| create_error()).unwrap_err();
+        sync_paths(|_| Ok(vec![PathBuf::new(); 4097]), create_error, |_| create_error())
+            .unwrap_err();
     }
 
     #[test]

@@ -32,7 +32,8 @@ impl Controller {
     /// Returns this process's groups of the controller `name`. Without `/proc`, there are none.
     pub(crate) fn find_own(name: &str) -> Self {
         let find_groups = |process: Process| -> ProcResult<_> {
-            Ok(Self::locate_groups(name, &process.cgroups()?.0, &process.mountinfo()?.0))
+            let mounts = parse_mounts(&std::fs::read("/proc/self/mountinfo")?);
+            Ok(Self::locate_groups(name, &process.cgroups()?.0, &mounts))
         };
         Process::myself().and_then(find_groups).unwrap_or_default()
     }
@@ -70,6 +71,12 @@ impl Controller {
         };
         self.0.iter().filter_map(read_spare_count).min()
     }
+}
+
+/// Linux writes the raw bytes of paths, and `Process::mountinfo` fails as a whole if one of them is not UTF-8.
+fn parse_mounts(mountinfo: &[u8]) -> Vec<MountInfo> {
+    let text = String::from_utf8_lossy(mountinfo);
+    text.lines().filter_map(|line| MountInfo::from_line(line).ok()).collect()
 }
 
 /// Returns `None` if the group lacks the file `name`, or if that says `max`.
@@ -125,6 +132,16 @@ mod tests {
         assert_eq!(
             locate_groups("pids", "0::/slice/unit\n", &mount).read_spare_thread_count(),
             Some(5)
+        );
+    }
+
+    #[test]
+    fn mount_point_that_is_not_utf8_hides_no_other_mount() {
+        let mounts = parse_mounts(b"2 1 0:30 / /mnt/donn\xe9es rw - tmpfs tmpfs rw\n3 1 0:31 / /cgroup rw - cgroup2 cgroup2 rw\n");
+        let groups = ProcessCGroups::from_buf_read(&b"0::/\n"[..]).unwrap();
+        assert_eq!(
+            Controller::locate_groups("memory", &groups.0, &mounts).0,
+            [Path::new("/cgroup")]
         );
     }
 

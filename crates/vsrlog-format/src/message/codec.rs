@@ -278,6 +278,8 @@ define_commands! {
         ReadIndex = 15,
         RequestChunk = 16,
         ChunkUnavailable = 18,
+        RequestChunkFence = 36,
+        ChunkFence = 37,
         RequestMembership = 40,
         ConfirmEpoch = 42,
         ConfirmEpochOk = 43,

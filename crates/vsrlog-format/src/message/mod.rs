@@ -79,6 +79,10 @@ pub enum Payload {
     RequestChunk(ChunkRequest),
     Chunk(ChunkRequest, Body),
     ChunkUnavailable(ChunkRequest),
+    /// Asks for a `ChunkFence` with the same fields.
+    RequestChunkFence(BodyFence),
+    /// Follows the chunks that its sender had queued when it was requested.
+    ChunkFence(BodyFence),
     RequestMembership(NoFields),
     Membership(NoFields, Body),
     ConfirmEpoch(NoFields),
@@ -183,7 +187,9 @@ impl Payload {
             | Self::PrefetchQuery(..)
             | Self::BodyFence(_) => TrafficClass::Replication,
             Self::ReplicationFence(_) => TrafficClass::Replication,
-            Self::Prepare(..) | Self::Chunk(..) | Self::BulkFence(_) => TrafficClass::Bulk,
+            Self::Prepare(..) | Self::Chunk(..) | Self::BulkFence(_) | Self::ChunkFence(_) => {
+                TrafficClass::Bulk
+            }
             Self::PrepareOk(_)
             | Self::Commit(_)
             | Self::FenceCommitted(_)
@@ -204,6 +210,7 @@ impl Payload {
             | Self::RequestBodies(_)
             | Self::RangeUnavailable(_)
             | Self::RequestChunk(_)
+            | Self::RequestChunkFence(_)
             | Self::ChunkUnavailable(_)
             | Self::RequestMembership(_)
             | Self::Membership(..)

@@ -473,7 +473,7 @@ define_wire_struct! {
 
 define_wire_struct! {
     /// Asks an entry point (`RequestBodyFence`) to return these fields behind the bodies that it has queued
-    /// (`BodyFence`).
+    /// (`BodyFence`). `RequestChunkFence` and `ChunkFence` do the same for chunks.
     BodyFence {
         /// The backup's boot.
         boot_id: BootId,

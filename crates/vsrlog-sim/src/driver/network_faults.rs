@@ -35,7 +35,11 @@ fn get_command_class(payload: &Payload) -> u32 {
         | Payload::ConfirmViewOk(_)
         | Payload::RequestReadIndex(_)
         | Payload::ReadIndex(_) => 9,
-        Payload::RequestChunk(_) | Payload::Chunk(..) | Payload::ChunkUnavailable(_) => 10,
+        Payload::RequestChunk(_)
+        | Payload::Chunk(..)
+        | Payload::ChunkUnavailable(_)
+        | Payload::RequestChunkFence(_)
+        | Payload::ChunkFence(_) => 10,
         Payload::ForwardedRequest(..)
         | Payload::ForwardedChecksum(..)
         | Payload::ForwardedAnnouncement(..)

@@ -27,7 +27,7 @@ fn end_outage(cluster: &mut Cluster) {
 fn catch_up_over_slow_link(cluster: &mut Cluster, timeout_count: u32) -> (usize, usize) {
     let rule = cluster.drop_packets(|packet| is_bulk_to(packet, F));
     end_outage(cluster);
-    let is_fence = match_packets!(Payload::BulkFence(_));
+    let is_fence = match_packets!(Payload::BulkFence(_) | Payload::ChunkFence(_));
     let mut delivered_count = 0;
     for _ in 0..1000 {
         cluster.run_for_timeouts(timeout_count);
@@ -70,16 +70,45 @@ fn slow_link_carries_few_duplicates_of_entries() {
 }
 
 #[test]
-fn slow_link_carries_few_duplicates_of_chunks() {
+fn slow_link_carries_no_duplicates_of_chunks() {
+    for timeout_count in [6, 20] {
+        let (mut cluster, client) = start_with_checkpoints(limit_window);
+        trim_logs_beyond(&mut cluster, client, &[F]);
+
+        let (sent_count, distinct_count) = catch_up_over_slow_link(&mut cluster, timeout_count);
+
+        // The manifest has two chunks, and the executor and the state machine at least one each.
+        assert!(distinct_count >= 4);
+        assert_eq!(sent_count, distinct_count);
+        assert_eq!(cluster.get_status(F).transfer_count, 1);
+    }
+}
+
+#[test]
+fn lost_chunk_is_requested_again_as_soon_as_a_fence_has_overtaken_it() {
     let (mut cluster, client) = start_with_checkpoints(limit_window);
     trim_logs_beyond(&mut cluster, client, &[F]);
+    let rule = cluster.drop_packets(match_packets!(Payload::Chunk(..)));
+    end_outage(&mut cluster);
+    cluster.wait_until(|cluster| !cluster.get_matched_packets(rule).is_empty());
+    cluster.remove_rule(rule);
 
-    let (sent_count, distinct_count) = catch_up_over_slow_link(&mut cluster, 6);
+    cluster.run_for_timeouts(12);
 
-    // The manifest has two chunks, and the executor and the state machine at least one each.
-    assert!(distinct_count >= 4);
-    assert!(sent_count <= distinct_count + 3, "{sent_count} chunks were sent");
-    assert_eq!(cluster.get_status(F).transfer_count, 1);
+    assert!(cluster.has_converged(&ALL), "{cluster}");
+}
+
+#[test]
+fn source_whose_bulk_messages_are_all_lost_is_left_within_one_transfer() {
+    let (mut cluster, client) = start_with_checkpoints(limit_window);
+    trim_logs_beyond(&mut cluster, client, &[F]);
+    let rule = cluster.drop_packets(|packet| packet.source == E && is_bulk_to(packet, F));
+    end_outage(&mut cluster);
+
+    cluster.wait_for_convergence();
+
+    assert!(!cluster.get_matched_packets(rule).is_empty());
+    assert_eq!(cluster.count_event(TraceEvent::AbandonedStateTransfer), 0);
 }
 
 /// Holds the packets that match `is_held` for two seconds of a transfer to F, under load.

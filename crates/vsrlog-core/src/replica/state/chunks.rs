@@ -1,5 +1,8 @@
 //! Fetches chunks from peers and serves them. A chunk is verified by its name, so any replica may
 //! supply it, and the choice of a source affects only speed.
+//!
+//! A late chunk is usually queued on a slow link, and a second copy would lengthen that queue. So a timeout only asks
+//! the source for a fence behind its queued chunks. A chunk is requested anew once the fence has overtaken it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -7,7 +10,7 @@ use std::time::Duration;
 use vsrlog_checkpoint::checkpoint::{ChunkCommand, ChunkId};
 use vsrlog_checkpoint::history_store::ChunkIdExt;
 use vsrlog_format::entry::Body;
-use vsrlog_format::message::{ChunkRequest, Payload};
+use vsrlog_format::message::{BodyFence, ChunkRequest, Payload};
 use vsrlog_format::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 use crate::replica::ResendTimer;
@@ -18,11 +21,13 @@ use crate::replica::state::state_transfer::{SILENCE_TIMEOUTS, STALL_TIMEOUTS};
 
 /// The most chunks that one fetcher has in flight, however small they are.
 const MAX_REQUEST_COUNT: usize = 32;
-/// The most chunks that wait to be read for one peer: its fetchers, which are rarely all busy, and retries.
+/// The most chunks that wait to be read for one peer: those of its fetchers, which are rarely all busy.
 const MAX_SERVED_COUNT: usize = 4 * MAX_REQUEST_COUNT;
-/// A source that sends no chunk for this many suspicion timeouts has lost the request.
+/// A source that sends no chunk for this many suspicion timeouts is asked for a fence.
 const REQUEST_TIMEOUTS: u32 = 4;
-/// That time doubles at most this many times.
+/// A source that then sends neither a chunk nor a fence for this many is given up, in time to try another.
+const FENCE_TIMEOUTS: u32 = SILENCE_TIMEOUTS / 2;
+/// The window halves at most this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// A source in another zone is used when those in this zone have this many more requests.
 const OTHER_ZONE_PENALTY: usize = 2;
@@ -34,6 +39,11 @@ enum RequestState {
     Sent {
         source: ReplicaId,
         deadline: Instant,
+    },
+    /// The deadline passed at `since`, and fences have been requested from then on.
+    Overdue {
+        source: ReplicaId,
+        since: Instant,
     },
     Storing {
         source: ReplicaId,
@@ -53,7 +63,7 @@ impl Request {
     }
 
     fn is_sent_to(&self, replica: ReplicaId) -> bool {
-        matches!(self.state, RequestState::Sent { source, .. } if source == replica)
+        matches!(self.state, RequestState::Sent { source, .. } | RequestState::Overdue { source, .. } if source == replica)
     }
 }
 
@@ -70,9 +80,10 @@ pub(in crate::replica) struct ChunkFetcher {
     is_refused: bool,
     /// The sources that have said that they lack each missing block range of the history.
     refusals: BTreeMap<ChunkId, ReplicaSet>,
-    /// Rises when a chunk arrives after its timeout. The link is then too slow for the window, and
-    /// each repeated request would slow it further.
+    /// Rises when a chunk arrives after its timeout, because the link is then too slow for the window. Falls when one
+    /// arrives in time.
     backoff_exponent: u32,
+    fence_timer: ResendTimer,
     /// The chunk that was last read again from the local disk, and whether that read is in flight.
     reread_chunk: ChunkId,
     is_rereading: bool,
@@ -125,10 +136,6 @@ impl ChunkFetcher {
         self.get_idle_time(now) >= timeout * count
     }
 
-    fn compute_deadline(&self, now: Instant, timeout: Duration) -> Instant {
-        now + timeout * (REQUEST_TIMEOUTS << self.backoff_exponent)
-    }
-
     /// Adds `id`, and returns whether it is new.
     pub(super) fn add_chunk(&mut self, id: ChunkId, now: Instant) -> bool {
         if self.missing.is_empty() {
@@ -150,10 +157,15 @@ impl ChunkFetcher {
         now: Instant,
         timeout: Duration,
     ) -> bool {
-        if self.requests.get(&id).is_some_and(|request| !request.is_sent_to(source)) {
-            self.backoff_exponent = (self.backoff_exponent + 1).min(MAX_BACKOFF_EXPONENT);
+        if let Some(request) = self.requests.get(&id) {
+            self.backoff_exponent = match request.state {
+                RequestState::Sent { .. } if request.is_sent_to(source) => {
+                    self.backoff_exponent.saturating_sub(1)
+                }
+                _ => (self.backoff_exponent + 1).min(MAX_BACKOFF_EXPONENT),
+            };
         }
-        let deadline = self.compute_deadline(now, timeout);
+        let deadline = now + timeout * REQUEST_TIMEOUTS;
         // A source answers in order, so its other answers are still on their way.
         for request in self.requests.values_mut().filter(|request| request.is_sent_to(source)) {
             request.state = RequestState::Sent { source, deadline };
@@ -226,23 +238,34 @@ impl ChunkFetcher {
         op: OpNumber,
         window_bytes: usize,
     ) {
-        let now = context.get_now();
-        if let Some(id) = self.poll_reread(now, context.peers.get_timeout()) {
+        let (now, timeout) = (context.get_now(), context.peers.get_timeout());
+        if let Some(id) = self.poll_reread(now, timeout) {
             actions.push_back(Action::Chunk(ChunkCommand::Reread { id }));
         }
-        self.fill_window(window_bytes, now);
+        self.fill_window((window_bytes >> self.backoff_exponent).max(1), now);
         let ids: Vec<ChunkId> = self.requests.keys().copied().collect();
         for id in ids {
             let mut request = self.requests[&id];
-            if let RequestState::Sent { source, deadline } = request.state
-                && (now >= deadline || !context.peers.get_linked().contains(source))
-            {
-                request.fail_source(source, now);
+            match request.state {
+                RequestState::Sent { source, .. } | RequestState::Overdue { source, .. }
+                    if !context.peers.get_linked().contains(source) =>
+                {
+                    request.fail_source(source, now)
+                }
+                RequestState::Sent { source, deadline } if now >= deadline => {
+                    request.state = RequestState::Overdue { source, since: now }
+                }
+                RequestState::Overdue { source, since }
+                    if now - since >= timeout * FENCE_TIMEOUTS =>
+                {
+                    request.fail_source(source, now)
+                }
+                _ => {}
             }
             if matches!(request.state, RequestState::Unassigned(time) if now >= time) {
                 if let Some(source) = choose_chunk_source(context, self, request.failed_sources, op)
                 {
-                    let deadline = self.compute_deadline(now, context.peers.get_timeout());
+                    let deadline = now + timeout * REQUEST_TIMEOUTS;
                     request.state = RequestState::Sent { source, deadline };
                     context.send_to_replica(
                         actions,
@@ -251,7 +274,7 @@ impl ChunkFetcher {
                     );
                 } else if request.failed_sources != ReplicaSet::default() {
                     request = Request {
-                        state: RequestState::Unassigned(now + context.peers.get_timeout()),
+                        state: RequestState::Unassigned(now + timeout),
                         failed_sources: ReplicaSet::default(),
                     };
                     // A chunk that nobody has must not keep the others out of the window.
@@ -264,6 +287,23 @@ impl ChunkFetcher {
                 }
             }
             self.requests.insert(id, request);
+        }
+        self.request_fences(context, actions);
+    }
+
+    fn request_fences(&mut self, context: &StepContext, actions: &mut Actions) {
+        let find_overdue_source = |request: &Request| match request.state {
+            RequestState::Overdue { source, .. } => Some(source),
+            _ => None,
+        };
+        let sources: ReplicaSet = self.requests.values().filter_map(find_overdue_source).collect();
+        let fence = BodyFence { boot_id: context.boot_id, requested_at: context.get_now() };
+        if sources.count_replicas() > 0
+            && self.fence_timer.poll_due(fence.requested_at, context.peers.get_timeout())
+        {
+            for source in sources.iter() {
+                context.send_to_replica(actions, source, Payload::RequestChunkFence(fence));
+            }
         }
     }
 }
@@ -354,6 +394,23 @@ impl StateManager {
         }
     }
 
+    /// A request that was overdue when `fence` was requested is lost, or waits for the disk of `sender`.
+    pub(in crate::replica) fn handle_chunk_fence(
+        &mut self,
+        context: &StepContext,
+        sender: ReplicaId,
+        fence: BodyFence,
+    ) {
+        for request in self.iter_chunk_fetchers().flat_map(|fetcher| fetcher.requests.values_mut())
+        {
+            if matches!(request.state, RequestState::Overdue { source, since } if source == sender && since <= fence.requested_at)
+                && fence.boot_id == context.boot_id
+            {
+                request.fail_source(sender, context.get_now());
+            }
+        }
+    }
+
     pub(super) fn handle_chunk_stored(
         &mut self,
         context: &StepContext,
@@ -391,9 +448,8 @@ impl StateManager {
         replica: ReplicaId,
         id: ChunkId,
     ) {
-        let served_count = &mut self.served_chunk_counts[replica.to_index()];
-        if *served_count < MAX_SERVED_COUNT {
-            *served_count += 1;
+        let served_chunks = &mut self.served_chunks[replica.to_index()];
+        if served_chunks.len() < MAX_SERVED_COUNT && served_chunks.insert(id) {
             actions.push_back(Action::Chunk(ChunkCommand::Serve { replica, id }));
         }
     }
@@ -406,7 +462,7 @@ impl StateManager {
         id: ChunkId,
         body: Option<Body>,
     ) {
-        self.served_chunk_counts[replica.to_index()] -= 1;
+        self.served_chunks[replica.to_index()].remove(&id);
         let request = ChunkRequest { id };
         context.send_to_replica(
             actions,

@@ -21,6 +21,9 @@ pub(super) mod required_log;
 pub(super) mod shutdown_checkpoint;
 pub(super) mod state_transfer;
 
+use std::collections::BTreeSet;
+
+use vsrlog_checkpoint::checkpoint::ChunkId;
 use vsrlog_format::message::Heartbeat;
 use vsrlog_format::op_gaps::OpGaps;
 use vsrlog_format::quorum::MAX_REPLICA_COUNT;
@@ -59,7 +62,7 @@ pub(super) struct StateManager {
     /// The damaged chunks of the checkpoint in use.
     chunk_repair: ChunkFetcher,
     /// The chunks that are being read for each peer.
-    served_chunk_counts: [usize; MAX_REPLICA_COUNT],
+    served_chunks: [BTreeSet<ChunkId>; MAX_REPLICA_COUNT],
     /// Whether the executor has been told to restore a checkpoint, and will report its `op_gaps`.
     has_restored: bool,
     op_gaps: Option<OpGaps>,
@@ -83,7 +86,7 @@ impl StateManager {
             history: HistoryUpkeep::default(),
             shutdown_checkpoint: None,
             chunk_repair: ChunkFetcher::default(),
-            served_chunk_counts: Default::default(),
+            served_chunks: Default::default(),
             has_restored: false,
             op_gaps: None,
             validator_id: options.request_validator.map_or(0, |validator| validator.id.get()),
