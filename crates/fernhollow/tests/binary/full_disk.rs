@@ -102,7 +102,8 @@ async fn added_archive_frees_full_disks() {
 /// Each of these transfers takes about 7 bytes in its request, and 45 in the checkpoint.
 #[tokio::test(flavor = "multi_thread")]
 async fn reserve_holds_the_checkpoint_of_invalid_transfers() {
-    let (cluster, disks) = TestCluster::create_on_small_disks(&[256]);
+    // This disk has a checkpoint interval of 116 batches. Their log and the reserve's margin are 24 MiB.
+    let (cluster, disks) = TestCluster::create_on_small_disks(&[512]);
     let _processes = cluster.start_replicas();
     cluster.create_initial_balance();
     let (ledger, first_id) = (cluster.connect_ledger().await, generate_transfer_id() >> 32 << 32);
@@ -110,7 +111,7 @@ async fn reserve_holds_the_checkpoint_of_invalid_transfers() {
     // checkpoint could wait for it, and so follow the first batch.
     cluster.wait_for_checkpoint(ledger.get_summary().await.unwrap().time.write_op);
     let mut first_op = None;
-    for batch_index in 0..120 {
+    for batch_index in 0..112 {
         let build_invalid =
             |index| Transfer { id: first_id + batch_index * 8_000 + index, ..Default::default() };
         let transfers: Vec<_> = (0..8_000).map(build_invalid).collect();
