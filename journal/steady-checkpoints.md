@@ -67,3 +67,12 @@ These variants alternated every 400 ms within those runs. The log's write is bot
 | **No background write at all** | 1.3, 2.8 | 6.23, 7.2, 8.9 |
 
 So checkpoints are no longer a measurable part of the tail of `mission`. Parts of 128 KiB that wait gained 0.1 ms at p50 in two other runs, which does not repay a signal between the two writers.
+
+## Deletions
+
+On a file system with `discard`, freeing blocks occupies the device. Unlinking a segment of 15 MiB took 5 ms at the median, and truncating a file by 1 MiB took 0.8 ms.
+Segments were deleted whole, at the rate of transfers. A segment is now unlinked first, and then truncated in steps of 1 MiB, from a quarter of that rate while the log grows.
+A file with another hard link is left intact.
+
+Those times are from a machine that other programs kept busy, where a log's latency beside them was noise. **The gain for clients was not measured.**
+The chunk file still returns its surplus in one unpaced pass, which takes a state that has shrunk by 1 GiB.

@@ -5,6 +5,7 @@
 use std::io;
 use std::ops::Range;
 
+use vsrlog_checkpoint::history_store::SpaceRelease;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::error::StorageError;
@@ -106,6 +107,12 @@ pub trait Disk: Send + Sync {
 
     /// Durably deletes the file `name`.
     fn delete_file(&self, name: &str) -> io::Result<()>;
+
+    /// Does the same, but may leave it to the result to free the file's space in parts.
+    fn unlink_file(&self, name: &str) -> io::Result<SpaceRelease> {
+        let size = self.get_block_count(name)? as usize * BLOCK_SIZE;
+        self.delete_file(name).map(|()| Box::new(std::iter::once(size)) as _)
+    }
 
     /// Makes the readable content of the file `name` durable, whichever process wrote it.
     fn sync_file(&self, name: &str) -> io::Result<()>;

@@ -9,6 +9,8 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use vsrlog_checkpoint::history_store::SpaceRelease;
+
 use crate::disk::{
     BLOCK_SIZE, Block, Disk, DiskSpace, count_allocated_blocks, count_blocks, delete_if_present,
 };
@@ -145,6 +147,10 @@ impl Disk for Reserve {
 
     fn delete_file(&self, name: &str) -> io::Result<()> {
         self.disk.delete_file(name)
+    }
+
+    fn unlink_file(&self, name: &str) -> io::Result<SpaceRelease> {
+        self.disk.unlink_file(name)
     }
 
     fn sync_file(&self, name: &str) -> io::Result<()> {

@@ -218,7 +218,7 @@ impl HistoryWorker {
             if staged_size > 0 {
                 self.store.files.delete_segment(number | STAGED_FILE_FLAG)?;
             }
-            self.store.files.delete_segment(number)?;
+            let space = self.store.files.unlink_segment(number)?;
             {
                 let state = &mut *self.store.lock_state();
                 // Another thread has created an earlier file meanwhile.
@@ -229,8 +229,7 @@ impl HistoryWorker {
                 state.verified_numbers.remove(0..number + 1);
             }
             if size > 0 {
-                // Freeing blocks can occupy a disk as long as writing them.
-                (step.pace)(size as usize);
+                space.for_each(&mut *step.pace_deletion);
                 break;
             }
         }

@@ -41,7 +41,7 @@ pub(crate) use node_cache::NodeCache;
 pub use reader::{History, HistoryChunk};
 pub use segment::SegmentId;
 pub use staging::STAGED_FILE_FLAG;
-pub use store::{INVENTORY_FILE_NUMBER, PaceFn, SegmentFiles, TieredStore};
+pub use store::{INVENTORY_FILE_NUMBER, PaceFn, SegmentFiles, SpaceRelease, TieredStore};
 pub use transfer::SegmentSources;
 pub(crate) use transfer::SegmentTransfer;
 pub use verification::HistoryVerification;

@@ -68,7 +68,15 @@ pub trait SegmentFiles: Send + Sync {
 
     /// Durably deletes file `number`, if it exists.
     fn delete_segment(&self, number: u64) -> Result<(), CheckpointError>;
+
+    /// Does the same, but may leave it to the result to free the file's space.
+    fn unlink_segment(&self, number: u64) -> Result<SpaceRelease, CheckpointError> {
+        self.delete_segment(number).map(|()| Box::new(std::iter::empty()) as _)
+    }
 }
+
+/// The space of a deleted file. Each step frees a part, and yields its size. Dropping it frees the rest.
+pub type SpaceRelease = Box<dyn Iterator<Item = usize>>;
 
 /// Is called with the size of each bulk read or write of the local disk before it, and may wait.
 pub type PaceFn<'a> = &'a mut dyn FnMut(usize);

@@ -100,7 +100,7 @@ impl Fixture {
             confirmed_losses: Default::default(),
         };
         let mut worker = HistoryWorker::new(self.store.clone());
-        let mut events = (0..100).map(|_| worker.handle_command(&command, &mut drop));
+        let mut events = (0..100).map(|_| worker.handle_command(&command, &mut drop, &mut drop));
         events.find(|event| event.outcome == StepOutcome::Idle).unwrap().report.unwrap().0
     }
 }

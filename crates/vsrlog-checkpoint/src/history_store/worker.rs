@@ -199,6 +199,7 @@ pub(super) struct Step<'a> {
     pub(super) command: &'a HistoryCommand,
     pub(super) history: History,
     pub(super) pace: PaceFn<'a>,
+    pub(super) pace_deletion: PaceFn<'a>,
     /// That of the inventory at the start of the step.
     pub(super) generation: u64,
     pub(super) has_reached_archive: bool,
@@ -257,8 +258,13 @@ impl HistoryWorker {
         }
     }
 
-    /// Performs one step.
-    pub fn handle_command(&mut self, command: &HistoryCommand, pace: PaceFn<'_>) -> HistoryEvent {
+    /// Performs one step. `pace_deletion` gets the size of each freed part of a file.
+    pub fn handle_command(
+        &mut self,
+        command: &HistoryCommand,
+        pace: PaceFn<'_>,
+        pace_deletion: PaceFn<'_>,
+    ) -> HistoryEvent {
         let is_local =
             command.worker_id == HistoryWorkerId::Local && command.root.count_segments() > 0;
         let has_archive = self.store.archive.is_some();
@@ -283,7 +289,8 @@ impl HistoryWorker {
             uses_archive: !is_local || self.prefers_archive,
         };
         let generation = self.store.lock_state().generation;
-        let mut step = Step { command, history, pace, generation, has_reached_archive: false };
+        let mut step =
+            Step { command, history, pace, pace_deletion, generation, has_reached_archive: false };
         let mut outcome = match command.worker_id {
             HistoryWorkerId::Local if is_local => {
                 self.run_first_task(&Self::LOCAL_TASKS, &mut step)

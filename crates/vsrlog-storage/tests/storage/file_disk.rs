@@ -265,3 +265,24 @@ fn files_are_written_through_descriptors_with_o_dsync() {
         assert_ne!(flags & rustix::fs::OFlags::DSYNC.bits() as i32, 0, "the flags are {flags:o}");
     }
 }
+
+#[test]
+fn unlinked_file_is_freed_in_parts_unless_it_has_another_link() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(directory.path()).unwrap();
+    let (path, link_path) = (directory.path().join("history/file"), directory.path().join("link"));
+    let size = (5 << 20) / 2;
+
+    disk.allocate_file("history/file", size / 4096).unwrap();
+    let file = std::fs::File::open(&path).unwrap();
+    let space = disk.unlink_file("history/file").unwrap();
+    assert!(!path.exists());
+    let steps = Vec::from_iter(space.map(|part_size| (part_size, file.metadata().unwrap().len())));
+    assert_eq!(steps, [(1 << 20, 3 << 19), (1 << 20, 1 << 19), (1 << 19, 0)]);
+
+    disk.allocate_file("history/file", size / 4096).unwrap();
+    std::fs::hard_link(&path, &link_path).unwrap();
+    assert_eq!(disk.unlink_file("history/file").unwrap().count(), 0);
+    assert!(!path.exists());
+    assert_eq!(link_path.metadata().unwrap().len(), size);
+}

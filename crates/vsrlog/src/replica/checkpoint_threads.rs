@@ -17,7 +17,7 @@ use vsrlog_format::types::OpNumber;
 use vsrlog_transport::{PoolOptions, ThreadClass};
 
 use super::ReplicaError;
-use super::chunks::Pacer;
+use super::chunks::{DiskLoad, Pacer};
 use super::lifecycle::{Lifecycle, describe_panic};
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
@@ -90,7 +90,8 @@ pub(super) async fn run_chunk_worker(
 /// Runs the commands of one history worker, which has at most one at a time.
 pub(super) struct HistoryRunner {
     thread: TaskPool,
-    worker: Arc<Mutex<(HistoryWorker, Pacer)>>,
+    /// With the pacers of its transfers and of its deletions.
+    worker: Arc<Mutex<(HistoryWorker, Pacer, Pacer)>>,
     protocol: Arc<ProtocolRunner>,
 }
 
@@ -99,14 +100,19 @@ impl HistoryRunner {
         worker_id: HistoryWorkerId,
         threads: &mut TaskGroup,
         store: &Arc<TieredStore>,
-        pacer: Pacer,
+        rate_mib_s: u64,
+        disk_load: &Arc<DiskLoad>,
         protocol: &Arc<ProtocolRunner>,
     ) -> Result<Self, ReplicaError> {
         let name = if worker_id == HistoryWorkerId::Local { "history" } else { "archive" };
         let options = PoolOptions::new(name, ThreadClass::Background, 1);
         Ok(Self {
             thread: threads.create_pool(options.with_idle_timeout(HISTORY_IDLE_TIMEOUT))?,
-            worker: Arc::new(Mutex::new((HistoryWorker::new(Arc::clone(store)), pacer))),
+            worker: Arc::new(Mutex::new((
+                HistoryWorker::new(Arc::clone(store)),
+                Pacer::new(rate_mib_s, disk_load),
+                Pacer::for_deletions(rate_mib_s, disk_load),
+            ))),
             protocol: Arc::clone(protocol),
         })
     }
@@ -114,12 +120,14 @@ impl HistoryRunner {
     pub(super) fn queue_command(&self, command: HistoryCommand) {
         let (worker, protocol) = (Arc::clone(&self.worker), Arc::clone(&self.protocol));
         self.thread.queue_task(move |lifecycle| {
-            let (worker, pacer) =
+            let (worker, pacer, deletion_pacer) =
                 &mut *worker.lock().expect("no command follows one that panicked");
             if !lifecycle.is_stopping() {
-                let event = worker.handle_command(&command, &mut |byte_count| {
-                    pacer.wait_for_budget(lifecycle, byte_count)
-                });
+                let event = worker.handle_command(
+                    &command,
+                    &mut |byte_count| pacer.wait_for_budget(lifecycle, byte_count),
+                    &mut |byte_count| deletion_pacer.wait_for_budget(lifecycle, byte_count),
+                );
                 protocol.send_event(Event::History(Box::new(event)));
             }
             Ok(())

@@ -7,6 +7,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
+use vsrlog_checkpoint::history_store::SpaceRelease;
 use vsrlog_storage::{BLOCK_SIZE, Block, Disk, DiskSpace};
 
 use super::chunks::Pacer;
@@ -107,6 +108,10 @@ impl Disk for PacedDisk {
 
     fn delete_file(&self, name: &str) -> io::Result<()> {
         self.inner.delete_file(name)
+    }
+
+    fn unlink_file(&self, name: &str) -> io::Result<SpaceRelease> {
+        self.inner.unlink_file(name)
     }
 
     fn sync_file(&self, name: &str) -> io::Result<()> {

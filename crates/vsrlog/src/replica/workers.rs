@@ -251,8 +251,15 @@ impl WorkerBuilder<'_> {
             self.workers.add_stop_action(move || archive.storage.cancel_calls());
         }
         let create_runner = |worker_id| {
-            let pacer = Pacer::new(config.storage.transfer_rate_mib_s, disk_load);
-            HistoryRunner::new(worker_id, &mut self.workers, &self.store, pacer, &self.protocol)
+            let rate_mib_s = config.storage.transfer_rate_mib_s;
+            HistoryRunner::new(
+                worker_id,
+                &mut self.workers,
+                &self.store,
+                rate_mib_s,
+                disk_load,
+                &self.protocol,
+            )
         };
         HistoryWorkerId::ALL.into_iter().map(create_runner).collect()
     }

@@ -238,6 +238,12 @@ impl Pacer {
         Self { is_urgent: |load| !load.is_log_growing(), ..Self::new(base_mib_s, load) }
     }
 
+    /// Creates the pacer of deletions, which have `idle_mib_s` only while the log is idle.
+    pub(in crate::replica) fn for_deletions(idle_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
+        let base_mib_s = idle_mib_s.div_ceil(URGENT_RATE_FACTOR);
+        Self { is_urgent: DiskLoad::is_log_idle, ..Self::new(base_mib_s, load) }
+    }
+
     /// Creates the pacer of the scan of the retained log, which accelerates once a read waits for it.
     pub(in crate::replica) fn for_log_scan(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
         Self {
@@ -307,6 +313,16 @@ mod tests {
             let delay = schedule_burst(&mut pacer, Instant::now() + Duration::from_secs(1));
             assert_eq!(((delay + MAX_CREDIT).as_secs_f64() * 1e3).round(), expected_ms);
         }
+    }
+
+    #[test]
+    fn deletions_yield_to_the_log_and_overtake_it() {
+        let load = Arc::new(DiskLoad::default());
+        let rates = [0, 4, 300].map(|log_mib_s| {
+            load.set_log_rate(log_mib_s << 20);
+            Pacer::for_deletions(128, &load).compute_rate() >> 20
+        });
+        assert_eq!(rates, [128, 40, 632]);
     }
 
     #[test]
