@@ -282,10 +282,7 @@ impl fmt::Display for Report {
             )?;
         }
         if let Some(count) = self.cores_per_replica {
-            write!(
-                formatter,
-                "\neach replica had {count} cores to itself, and pinned its event loop"
-            )?;
+            write!(formatter, "\neach replica had {count} cores to itself")?;
         }
         if self.direct_links {
             write!(
