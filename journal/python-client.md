@@ -46,3 +46,23 @@ Ids now come from a ChaCha generator in the process, and take 286 ns, in a run i
 objects, which buffers avoid.
 
 Building tuples with `tuple.__new__` instead of `_make` saved only 40 ns per record, and was removed again.
+
+## Objects that come in thousands
+
+Exports and statements were 10 to 15 times slower than Rust's. The native module built plain tuples, Python code turned each into three or five named tuples, and the
+garbage collector visited all of them again and again. The native module now builds the named tuples, converts small ids without the stable ABI's 128-bit path, and untracks each record,
+which holds only numbers. The three were built together. These are three runs each of release builds on a busy machine, in µs of the client's processor time for each object:
+
+| Call | Before | After |
+|---|---|---|
+| `export_transfers` | 5.6, 6.7, 6.7 | 2.2, 2.5, 2.9 |
+| `export_accounts` with `results` | 2.5, 2.3, 2.4 | 0.83, 0.79, 0.78 |
+| Statement rows | 11.7, 12.1, 11.7 | 3.5, 3.1, 3.2 |
+
+Filling a tuple from `PyType_GenericAlloc` would save one more copy. It was not built, because a tuple of CPython 3.14 caches its hash in a field that the stable ABI cannot initialize.
+
+## Threads
+
+Single transfers reached 9,900/s from 16 threads and 7,000 to 8,100/s from 256, for 110 and 160 µs of processor time each. So the number of waiters explains only a third of the cost. The probable cause of the rest is that
+every call hands the GIL to a sleeping thread, whose wake-up takes [46 µs or more](thread-handoffs.md) in a virtual machine. A queue in front of the GIL would remove only that third, and would let a thread that
+computes win the GIL after every call. It was not built.

@@ -1,4 +1,4 @@
-//! `vsrlog._native`: the Rust clients, with plain tuples and bytes as arguments and results. The
+//! `vsrlog._native`: the Rust clients, mostly with plain tuples and bytes as arguments and results. The
 //! Python package beside it has the public types, and `_native.pyi` declares this module.
 //!
 //! No Rust thread ever attaches to the interpreter. A Python thread polls each call itself, and is
@@ -12,6 +12,7 @@ mod log;
 mod notifier;
 mod operation;
 mod process;
+mod records;
 mod reports;
 mod session;
 mod subscription;
@@ -37,6 +38,8 @@ mod _native {
     use crate::notifier::Notifier;
     #[pymodule_export]
     use crate::operation::Operation;
+    #[pymodule_export]
+    use crate::records::decode_account_states;
     #[pymodule_export]
     use crate::reports::{AccountExport, continue_statement, get_statement, get_trial_balance};
     #[pymodule_export]

@@ -36,9 +36,22 @@ impl Operation {
         E: Into<Failure>,
         U: for<'py> IntoPyObject<'py> + 'static,
     {
+        Self::with_fallible_conversion(future, move |output, py| Ok(convert(output, py)))
+    }
+
+    /// Like [`Self::new`], but an error of `convert` becomes the result.
+    pub(crate) fn with_fallible_conversion<T, E, U>(
+        future: impl Future<Output = Result<T, E>> + Send + 'static,
+        convert: impl FnOnce(T, Python<'_>) -> PyResult<U> + Send + 'static,
+    ) -> Self
+    where
+        T: Send + 'static,
+        E: Into<Failure>,
+        U: for<'py> IntoPyObject<'py> + 'static,
+    {
         let future = async move {
             let output = future.await.map_err(Into::into)?;
-            let conversion: Conversion = Box::new(move |py| convert(output, py).into_py_any(py));
+            let conversion: Conversion = Box::new(move |py| convert(output, py)?.into_py_any(py));
             Ok(conversion)
         };
         let mut future: ResultFuture = Box::pin(future);

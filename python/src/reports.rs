@@ -5,7 +5,7 @@ use std::sync::Arc;
 use fernhollow::{LedgerTotals, StatementCursor, StatementPage, StatementQuery};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+use pyo3::types::{PyBytes, PyList};
 use tokio::sync::Mutex;
 use vsrlog::OpNumber;
 use zerocopy::{FromBytes, IntoBytes};
@@ -13,19 +13,16 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::ledger::get_reader;
 use crate::operation::Operation;
 use crate::process::ProcessLocal;
+use crate::records::{RecordTypes, convert_items};
 use crate::session::Session;
-use crate::subscription::{ExportedRow, convert_transfer};
 
 type TotalsRow = [u128; 4];
-type PageRow = (TotalsRow, Vec<(ExportedRow, TotalsRow)>, Option<Py<PyBytes>>, u64);
+type PageRow = (TotalsRow, Py<PyList>, Option<Py<PyBytes>>, u64);
 
-fn convert_page(page: StatementPage, py: Python<'_>) -> PageRow {
-    let rows = page
-        .rows
-        .iter()
-        .map(|row| (convert_transfer(row.exported), zerocopy::transmute!(row.totals)));
+fn convert_page(page: StatementPage, py: Python<'_>) -> PyResult<PageRow> {
+    let rows = convert_items(py, &page.rows, RecordTypes::convert_statement_row)?;
     let cursor = page.cursor.map(|cursor| PyBytes::new(py, cursor.as_bytes()).unbind());
-    (zerocopy::transmute!(page.opening_totals), rows.collect(), cursor, page.first_available_op.0)
+    Ok((zerocopy::transmute!(page.opening_totals), rows, cursor, page.first_available_op.0))
 }
 
 #[pyfunction]
@@ -37,7 +34,10 @@ pub(crate) fn get_statement(
 ) -> PyResult<Operation> {
     let (account_id, from_time_ns, to_time_ns, is_newest_first) = query;
     let query = StatementQuery { account_id, from_time_ns, to_time_ns, is_newest_first };
-    Ok(Operation::new(get_reader(session, replica)?.get_statement(query, limit), convert_page))
+    Ok(Operation::with_fallible_conversion(
+        get_reader(session, replica)?.get_statement(query, limit),
+        convert_page,
+    ))
 }
 
 #[pyfunction]
@@ -54,7 +54,7 @@ pub(crate) fn continue_statement(
             size_of::<StatementCursor>()
         ))
     })?;
-    Ok(Operation::new(
+    Ok(Operation::with_fallible_conversion(
         get_reader(session, replica)?.continue_statement(cursor, limit),
         convert_page,
     ))

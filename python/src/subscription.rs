@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fernhollow::{ExportedTransfer, Transfer, TransferExport};
+use fernhollow::TransferExport;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use tokio::sync::Mutex;
@@ -11,6 +11,7 @@ use vsrlog::{OpNumber, Position, Record, ReplicaId};
 use crate::ledger::get_reader;
 use crate::operation::Operation;
 use crate::process::ProcessLocal;
+use crate::records::{RecordTypes, convert_items};
 use crate::session::Session;
 
 /// An op, an index, and the timestamp of the item there if that is consumed.
@@ -138,8 +139,8 @@ pub(crate) fn subscribe_to_transfers(
     Ok(Subscription::new(export, TransferExport::get_next_op, move |source, batch_index| {
         let future = fetch_from(source, batch_index, TransferExport::next_batch);
         if !as_buffers {
-            return Operation::new(future, |transfers, _| {
-                transfers.iter().copied().map(convert_transfer).collect::<Vec<_>>()
+            return Operation::with_fallible_conversion(future, |transfers, py| {
+                convert_items(py, transfers.iter(), RecordTypes::convert_exported_transfer)
             });
         }
         Operation::new(future, |transfers, py| {
@@ -150,37 +151,4 @@ pub(crate) fn subscribe_to_transfers(
             vec![(last.op.0, last.item_index, timestamp_ns, bytes)]
         })
     }))
-}
-
-type TransferRow = (
-    u128,
-    Option<u128>,
-    Option<u128>,
-    u64,
-    Option<u32>,
-    u16,
-    Option<u16>,
-    u128,
-    u128,
-    u64,
-    u32,
-    u32,
-);
-pub(crate) type ExportedRow = (u64, u32, Option<u64>, TransferRow, Option<u8>, (u64, u64, u64));
-
-pub(crate) fn convert_transfer(item: ExportedTransfer) -> ExportedRow {
-    let Transfer {
-        id, amount, code, pending_id, reference, user_data, timeout_s, value_date, ..
-    } = item.transfer;
-    let amounts = (item.amounts.posted, item.amounts.held, item.amounts.released);
-    let known = (!item.lost_fields.accounts).then_some(item.transfer);
-    let (debit_id, credit_id) =
-        known.map(|transfer| (transfer.debit_account_id, transfer.credit_account_id)).unzip();
-    let (ledger, flags) = known.map(|transfer| (transfer.ledger, transfer.flags)).unzip();
-    let timestamp_ns = (!item.lost_fields.timestamp).then_some(item.timestamp_ns);
-    let row = (
-        id, debit_id, credit_id, amount, ledger, code, flags, pending_id, reference, user_data,
-        timeout_s, value_date,
-    );
-    (item.op.0, item.item_index, timestamp_ns, row, item.result.map(|result| result as u8), amounts)
 }

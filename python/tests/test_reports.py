@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import gc
+import pickle
 
 import numpy as np
 import pytest
@@ -13,10 +15,15 @@ from vsrlog.ledger import (
     ACCOUNT_STATE_DTYPE,
     PENDING,
     Account,
+    AccountState,
+    Amounts,
+    ExportedTransfer,
     LedgerClient,
     LedgerTotals,
+    StatementRow,
     Totals,
     Transfer,
+    TransferResult,
     generate_transfer_id,
 )
 
@@ -62,6 +69,30 @@ def test_statement_without_rows_has_the_balance_and_bad_arguments_are_refused(le
         ledger.get_statement(2, limit=0)
     with pytest.raises(ValueError, match="cursor"):
         ledger.continue_statement(b"short")
+
+
+def test_native_records_behave_like_those_that_python_builds(ledger):
+    wide_id, amount = 2**128 - 1, 2**64 - 2
+    assert not ledger.create_accounts([Account(wide_id, 1, 2, user_data=3)]).failures
+    transfers = [
+        Transfer(generate_transfer_id(), 1, wide_id, amount, 1, 4, 0, 0, 2**64, 5, 0, 20270101)
+        for _ in range(2)
+    ]
+    reply = ledger.create_transfers(transfers)
+    amounts, totals = Amounts(amount, 0, 0), Totals(0, 2 * amount, 0, 0)
+    exported = ExportedTransfer(
+        reply.op, 1, reply.timestamp_ns, transfers[1], TransferResult.OK, amounts
+    )
+    pairs = [
+        (ledger.export_transfers(reply.op).next_batch()[1], exported),
+        (ledger.get_statement(wide_id).rows[1], StatementRow(exported, totals)),
+        (ledger.lookup_accounts([wide_id]).results[0], AccountState(wide_id, 1, 2, 0, *totals, 3)),
+    ]
+    gc.collect()
+    for actual, expected in pairs:
+        assert (repr(actual), hash(actual)) == (repr(expected), hash(expected))
+        assert pickle.loads(pickle.dumps(actual)) == expected
+        assert not gc.is_tracked(actual)
 
 
 def test_deleted_history_is_reported(ledger_cluster, ledger):

@@ -37,13 +37,11 @@ from .records import (
 from .replies import (
     BatchReply,
     WriteReply,
-    convert_exported_transfer,
     convert_statement_page,
     convert_table_usage,
     convert_transfer_reply,
     convert_trial_balance,
     decode_account_results,
-    decode_account_states,
     decode_holds,
     decode_transfer_ids,
     decode_transfer_states,
@@ -133,7 +131,7 @@ class AsyncLedgerClient(AsyncSession):
         operation = _native.lookup_accounts(
             self._session, copy_batch(ids, ID_DTYPE), replica, at_op
         )
-        return self._create_call(operation, partial(BatchReply, decode_account_states))
+        return self._create_call(operation, partial(BatchReply, _native.decode_account_states))
 
     def lookup_transfers(
         self, ids: Iterable[int] | Buffer, *, replica: int | None = None
@@ -202,7 +200,7 @@ class AsyncLedgerClient(AsyncSession):
             subscribe,
             start,
             consumed_timestamp_ns,
-            convert_exported_transfer,
+            lambda transfer: transfer,
             self._owner,
             is_export=True,
         )

@@ -5,16 +5,15 @@ import struct
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, Generic, TypeVar
 
+from .._native import decode_account_states
 from .records import (
     AccountResult,
     AccountState,
     Amounts,
-    ExportedTransfer,
     Hold,
     LedgerTotals,
     Presence,
     StatementPage,
-    StatementRow,
     TableLimits,
     TableUsage,
     Totals,
@@ -115,23 +114,6 @@ def _decode_integer(data: bytes) -> int:
     return int.from_bytes(data, "little")
 
 
-def decode_account_states(data: bytes) -> Iterable[AccountState | None]:
-    for fields in struct.iter_unpack("<QQIHHQQQQQQQQQQII", data):
-        state = AccountState._make(
-            (
-                fields[1] << 64 | fields[0],
-                *fields[2:5],
-                fields[7] << 64 | fields[6],
-                fields[9] << 64 | fields[8],
-                fields[11] << 64 | fields[10],
-                fields[13] << 64 | fields[12],
-                fields[5],
-                *fields[14:],
-            )
-        )
-        yield state if state.id else None
-
-
 def decode_holds(data: bytes) -> Iterable[Hold | None]:
     for fields in struct.iter_unpack("<16s16s16sQIH2x", data):
         hold = Hold._make((*map(_decode_integer, fields[:3]), *fields[3:]))
@@ -161,21 +143,12 @@ def decode_transfer_states(data: bytes) -> Iterable[TransferState]:
         )
 
 
-def convert_exported_transfer(row: Any) -> ExportedTransfer:
-    op, item_index, timestamp_ns, fields, code, amounts = row
-    transfer, result = Transfer._make(fields), _TRANSFER_RESULTS.get(code)
-    return ExportedTransfer(op, item_index, timestamp_ns, transfer, result, Amounts._make(amounts))
-
-
 def convert_table_usage(row: Any) -> TableUsage:
     return TableUsage._make((*row[:-1], TableLimits._make(row[-1])))
 
 
 def convert_statement_page(page: Any) -> StatementPage:
-    rows = [
-        StatementRow(convert_exported_transfer(it), Totals._make(totals)) for it, totals in page[1]
-    ]
-    return StatementPage(Totals._make(page[0]), rows, page[2], page[3])
+    return StatementPage(Totals._make(page[0]), *page[1:])
 
 
 def convert_trial_balance(rows: Any) -> list[LedgerTotals]:
