@@ -1,4 +1,8 @@
-# Cores for each replica in a benchmark
+# Which threads run on which cores
+
+The first part is how `bench` came to divide the machine. The [second](#placement-by-the-product) is how a replica places its own threads, which replaced `pins_event_loop`.
+
+## Cores for each replica in a benchmark
 
 **Problem.** Six replicas, the emulator and the clients share one 32-vCPU machine. Its kernel packs waking threads onto few
 vCPUs, so threads waited in run queues while most cores were idle. Replicas on separate machines do not compete like that.
@@ -35,3 +39,93 @@ another process uses. Most of this is a gain of the harness and not of the produ
 reached 90% of its rate and `many_clients_failover` 74%, with the generator 5 and 10 s late while each replica used two of its four cores.
 A load with more client threads than cores for them now shares all cores.
 On another machine and a later commit, both then reached their full rate, and `many_clients_failover` met its bounds.
+
+## Placement by the product
+
+**Problem.** With their files in memory, `mission` still had a p99 of 9.8 ms and `million` 12.1. In 7 s of `million`, a scheduler trace had 1,090 waits of over 0.7 ms by an apply thread behind
+a worker that it had just woken, and 781 the other way round. This kernel wakes a thread on a core with a low average load, even if that core is busy at that instant.
+
+### Layouts
+
+A script changed the affinities of `0230f188` every 400 ms, on a dedicated 32-vCPU machine without steal time, with 40 million accounts and the files in memory. Each column is one run.
+Cells have p50, p90 and p99 in ms. A row of `million` has about 16,000 requests, and one of `mission` 350.
+
+**The p99 of such a row is mostly noise.** In a later run, the script died early, so nine rows were nearly the same layout. Their p99 was 8.8 to 11.5 ms, their p90 5.8 to 6.4, and their p50 4.6 to 4.7.
+
+| Four cores for each replica, with the loop on core 0 | `million` | `mission` |
+|---|---|---|
+| Before: workers anywhere, and all others on 1 to 3 | 5.05, 7.05, 11.4 | 5.81, 6.83, 9.3 |
+| Apply on 1, and all others on 2 and 3 | 4.93, 6.81, 10.6 | |
+| **B:** also the log and clients on 2, one worker each on 2 and 3, and background threads on 3 | 4.80, 6.03, 9.1 | 5.38, 5.99, 7.5 |
+| B with one sender each on 1, 2 and 3 (**chosen**) | 4.69, 6.00, 10.7 | 5.25, 5.79, 7.0 † |
+| B with background threads on 1 and 3 | 4.84, 6.80, 13.7 | |
+| B with background threads anywhere | 4.92, 7.35, 13.7 | 5.27, 6.14, 7.4 † |
+| B with the client thread on 3, and senders and background threads on 1 to 3 | 4.84, 6.95, 12.8 | |
+
+† With one of the harness's layouts below.
+
+A core for the apply thread alone gains little, which was the wrong guess. Each worker needs a core too, and a checkpoint must stay off the apply thread's: its longer slice lets the apply thread preempt it,
+but only while that has not had more than its fair half.
+
+| All 32 cores shared | `million` | `mission` |
+|---|---|---|
+| No affinity | 4.85, 6.54, 9.6 | 5.67, 6.66, 7.6 |
+| The loop and apply have a core each | 4.90, 6.78, 10.0 | 5.49, 6.44, 8.7 |
+| The log writer too | 4.78, 6.41, 9.9 | |
+| Four fixed cores | 4.66, 6.17, 10.3 | 5.17, 5.81, 7.7 |
+| Five fixed cores (**chosen**) | 4.62, 5.86, 9.6 | |
+| Five, and background threads anywhere | 4.64, 6.24, 9.7 | 5.07, 5.62, 7.7 |
+
+With shared cores, placement gains 0.2 to 0.6 ms at the median and 0.7 to 1.0 at p90. No gain was shown at p99.
+
+**Moving the harness's clients off the emulator's cores gained nothing, so `bench` is unchanged.** The emulator then waits less, and the clients wait for each other instead.
+
+| Cores of the emulator, the clients and the generator, with B | `million` | `mission` |
+|---|---|---|
+| 6, and all 8 for the others (unchanged) | 4.80, 6.03, 9.1 | 5.38, 5.99, 7.5 |
+| 6, and 2 for the others | 4.84, 6.47, 9.7 | 5.32, 6.04, 7.3, with each client thread on one core |
+| 5, 2 and 1 | 4.76, 6.35, 9.9 | |
+| 4, 3 and 1 | 4.71, 6.09, 18.0 | |
+
+### Making it a safe default
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| A state machine's threads inherit an affinity. | The loop and the apply thread are restricted only while they sleep, for 4.3 µs of system calls per sleep. | With a permanent pin, `available_parallelism` returns 1, and a pool that the application starts stays on that core. Repairing threads afterwards is too late for both. |
+| A snapshot's threads inherit one too. | The state machine asks for the background role, as the ledger does. | A role only during sleeps would not keep a checkpoint off the apply thread's core, because it seldom sleeps. |
+| Replicas on one machine must select different cores. | Each core is claimed by the name of an abstract socket. | Loads do not show a collision at 18 batches/s. An offset by replica id collides between clusters. |
+| Another program uses a core. | The layout ends within 250 ms, and all threads may use all cores. | Moving single threads would need a second scheduler. |
+| The replica's own load does not fit. | The same, from the threads' waits in `schedstat`. | A bound on its load misses one saturated core. |
+
+The alternatives in this table were not built. The thresholds were chosen from the traces, and not tuned.
+
+### Result
+
+These are single runs of `39d9295e` on a dedicated 32-vCPU machine. All were verified. That commit also has a new runtime for the workers, and not yet the shorter commit path or the paced checkpoints.
+
+| Load | `0230f188`: p50, p99 (ms), steal | With placement | Replicas that were placed |
+|---|---|---|---|
+| `mission` in memory, 60 s | 5.81, 9.3, 0.00, from the run above | 5.32, 7.1, 0.01 | All, throughout |
+| `mission` with shared cores on disk, 45 s | | 6.11, **236**, 0.01 | All but one in one sample |
+| `million` in memory, 80 s | 5.05, 11.4, 0.00, from the run above | 4.67, **10.1**, 0.05 | Mostly all, until the script that also changed priorities died |
+| `million` in memory beside 16 busy loops, 12 s | 7.08, 19.5, 0.87 | 6.49, 19.6, 0.17 | None after the first sample. Both served 996,000/s. |
+| `peak` in memory, 12 s | 5.20, 13.3, 0.03 | 5.01, 12.5, 0.04 | Mostly all |
+
+The 236 ms were stalls of the disk: the slowest 1% spent 302 ms in log writes and their queue, and 3 ms in apply and its queue.
+
+### What remains without a disk
+
+| Segment: typical, slowest 1% (ms) | `mission` | `million` | `peak` |
+|---|---|---|---|
+| To the primary | 1.02, 2.10 | 1.02, 3.19 | 1.12, 3.86 |
+| Apply queue | 0.06, 0.61 | 0.09, 1.10 | 0.15, 3.32 |
+| Apply | 0.52, 0.79 | 0.28, 0.67 | 0.28, 0.49 |
+| The busiest event loop (cores) | 0.18 | 0.89 | 0.96 |
+
+- **The primary's event loop comes first.** It waits for a core for only 1% of the time, so it needs less work and no better core. A quarter of its bursts of over 2 ms was in the kernel's `raw_spin_unlock_irqrestore`,
+  probably after wake-ups of other threads. The rest of its profile is flat.
+- **The apply queue is the previous batch's postings and ids,** which follow its reply. At 25 ns for each of 16,000 cold totals and 35 ns for each id, they take 0.7 ms, and only more threads can shorten that.
+- **Apply itself is near its floor** of about 0.1 ms for the decisions of 8,000 transfers. It took 0.15 ms on disk, where the log write hides the preparation.
+  In memory, 16,000 lookups of 59 ns take two workers 0.5 ms, and part of that shows.
+- **A preempted prefault blocked page faults.** `MADV_POPULATE_WRITE` holds the read lock of the address space, a starting thread queues for the write lock, and faults queue behind that. With layout B, client threads
+  waited so 10 times in 9 s, for up to 25 ms. The prefaulting threads now yield before each call, so that their slice ends outside it. That change is not measured.
