@@ -80,7 +80,7 @@ impl TaskGroup {
 
     /// Creates a pool whose threads have the name in `options` as their role.
     pub(super) fn create_pool(&mut self, options: PoolOptions) -> Result<TaskPool, ReplicaError> {
-        let pool = self.threads.create_pool(options)?;
+        let pool = self.threads.create_pool(self.pools.len(), options)?;
         self.pools.push(Arc::clone(&pool));
         Ok(TaskPool { lifecycle: Arc::clone(&self.lifecycle), pool })
     }
@@ -113,5 +113,41 @@ impl Drop for TaskGroup {
         self.token = None;
         let _ = self.end_signal.recv();
         self.pools.iter().for_each(|pool| pool.stop_tasks());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use vsrlog_format::types::ReplicaId;
+    use vsrlog_transport::ThreadClass;
+
+    use super::*;
+    use crate::runtime::Tenancy;
+
+    #[test]
+    fn hung_pool_blocks_no_other_with_its_name() {
+        for (tenancy, group_count) in [(Tenancy::SingleGroup, 1), (Tenancy::ManyGroups, 3)] {
+            let threads = NodeThreads::start(ReplicaId(0), tenancy).unwrap();
+            let create_group = |_| {
+                TaskGroup::new(
+                    &Arc::new(Lifecycle::new(ReplicaId(0), Default::default())),
+                    &threads,
+                )
+            };
+            let mut groups = Vec::from_iter((0..group_count).map(create_group));
+            let (sender, receiver) = bounded(2 * group_count);
+            for index in 0..2 * group_count {
+                let options = PoolOptions::new("archive", ThreadClass::Interactive, 1);
+                let sender = sender.clone();
+                groups[index / 2].create_pool(options).unwrap().queue_task(move |lifecycle| {
+                    sender.send(()).unwrap();
+                    lifecycle.sleep_while_running(Duration::from_secs(600));
+                    Ok(())
+                });
+                receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+            }
+        }
     }
 }

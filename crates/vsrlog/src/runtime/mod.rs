@@ -9,6 +9,7 @@ mod limited_pool;
 mod scheduler;
 mod timer;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
@@ -97,7 +98,8 @@ pub(crate) struct NodeThreads {
     pub(crate) tenancy: Tenancy,
     /// In the order of [`Role::ALL`].
     schedulers: Vec<Scheduler>,
-    pools: Mutex<Vec<(PoolOptions, Arc<ThreadPool>)>>,
+    /// By the index among the pools of a group, and by name.
+    pools: Mutex<BTreeMap<(usize, String), Arc<ThreadPool>>>,
 }
 
 impl NodeThreads {
@@ -115,17 +117,18 @@ impl NodeThreads {
         self.schedulers[role as usize].spawn_task(Box::pin(task));
     }
 
-    /// Returns one group's share of the pool with the name and the class in `options`.
+    /// Returns one group's share of a pool. Groups share the one that has the same `index` among their pools and the same
+    /// name. Two pools of one group never share threads, because each must run while the other's tasks hang.
     pub(crate) fn create_pool(
         &self,
+        index: usize,
         mut options: PoolOptions,
     ) -> Result<Arc<LimitedPool>, SpawnError> {
         options.name = format!("vsr{}-{}", self.replica, options.name);
         let max_running_count = options.max_thread_count;
         let mut pools = self.pools.lock().unwrap_or_else(PoisonError::into_inner);
-        let is_same =
-            |other: &PoolOptions| other.name == options.name && other.class == options.class;
-        if let Some((_, threads)) = pools.iter().find(|(other, _)| is_same(other)) {
+        let key = (index, options.name.clone());
+        if let Some(threads) = pools.get(&key) {
             return Ok(LimitedPool::new(Arc::clone(threads), max_running_count));
         }
         // Each group has its limit. One for the node would let stalled groups take the threads that others need.
@@ -134,7 +137,7 @@ impl NodeThreads {
         }
         let to_error = |cause| SpawnError { thread: options.name.clone(), cause };
         let threads = Arc::new(ThreadPool::new(options.clone()).map_err(to_error)?);
-        pools.push((options, Arc::clone(&threads)));
+        pools.insert(key, Arc::clone(&threads));
         Ok(LimitedPool::new(threads, max_running_count))
     }
 }
@@ -142,6 +145,6 @@ impl NodeThreads {
 impl Drop for NodeThreads {
     fn drop(&mut self) {
         let pools = self.pools.get_mut().unwrap_or_else(PoisonError::into_inner);
-        pools.iter().for_each(|(_, threads)| threads.stop_threads());
+        pools.values().for_each(|threads| threads.stop_threads());
     }
 }
