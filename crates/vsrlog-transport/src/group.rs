@@ -4,11 +4,12 @@
 //! names. Messages for a group that does not run are dropped at once, so they hold none of a shared connection's credit.
 
 use std::ops::Deref;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use foldhash::HashMap;
-use vsrlog_format::message::Message;
+use vsrlog_format::message::{Message, TrafficClass};
+use vsrlog_format::quorum::MAX_REPLICA_COUNT;
 use vsrlog_format::types::{ClusterId, ConnectionId, ReplicaId, StateMachineName};
 
 use crate::connection::MessageBatch;
@@ -26,21 +27,40 @@ struct Group {
     client_owner: Arc<LinkOwner>,
 }
 
-/// The groups that run on a node.
+/// The groups that run on a node, and its evidence that other nodes run.
 #[derive(Default)]
-pub(crate) struct GroupTable(RwLock<HashMap<ClusterId, Group>>);
+pub(crate) struct GroupTable {
+    groups: RwLock<HashMap<ClusterId, Group>>,
+    /// By node. See [`NodeTransport::probe_peer`].
+    arrival_counts: [AtomicU64; MAX_REPLICA_COUNT],
+}
 
 impl GroupTable {
+    pub(crate) fn record_arrival(&self, sender: ReplicaId) {
+        self.arrival_counts[sender.to_index()].fetch_add(1, Ordering::Relaxed);
+    }
+
     pub(crate) fn find_client_owner(&self, group_id: ClusterId) -> Option<Arc<LinkOwner>> {
-        let groups = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        let groups = self.groups.read().unwrap_or_else(PoisonError::into_inner);
         groups.get(&group_id).map(|group| group.client_owner.clone())
     }
 
     pub(crate) fn deliver_messages(&self, sender: ReplicaId, batch: MessageBatch) {
-        let groups = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        let groups = self.groups.read().unwrap_or_else(PoisonError::into_inner);
         if let Some(group) = groups.get(&batch.get_cluster_id()) {
             (group.sink)(ReplicaEvent::ReplicaMessages(sender, batch));
         }
+    }
+}
+
+impl NodeTransport {
+    /// Makes the node `peer` send a packet, unless one is already awaited. Returns a number that changes whenever a
+    /// packet of that node arrives in any [`PeerLoop`], or `None` if it is not connected or this node is for one group.
+    pub fn probe_peer(&self, peer: ReplicaId) -> Option<u64> {
+        let table = self.bulk_owner.groups.as_ref().filter(|_| self.is_connected(peer))?;
+        self.find_peer_mailbox(0, peer, TrafficClass::Heartbeat)?
+            .push_command(Command::ProbeLink(peer.0.into()));
+        Some(table.arrival_counts[peer.to_index()].load(Ordering::Relaxed))
     }
 }
 
@@ -96,7 +116,7 @@ impl ReplicaTransport {
                 client_sink(convert_client_event(ConnectionId(link), event))
             }),
         });
-        let mut groups = table.0.write().unwrap_or_else(PoisonError::into_inner);
+        let mut groups = table.groups.write().unwrap_or_else(PoisonError::into_inner);
         if groups.contains_key(&group_id) {
             return Err(TransportError::DuplicateGroup(group_id));
         }
@@ -109,7 +129,7 @@ impl ReplicaTransport {
         let (Some(table), group_id) = (&self.node.bulk_owner.groups, self.owner.cluster_id) else {
             return;
         };
-        let mut groups = table.0.write().unwrap_or_else(PoisonError::into_inner);
+        let mut groups = table.groups.write().unwrap_or_else(PoisonError::into_inner);
         // The id may already belong to a successor. The lock puts the commands before any client of a later one.
         if groups.get(&group_id).is_some_and(|group| Arc::ptr_eq(&group.client_owner, &self.owner))
         {

@@ -24,8 +24,8 @@ type Result<T = ()> = std::result::Result<T, Box<dyn std::error::Error + Send + 
 
 const NODE_IDS: [ReplicaId; 3] = [ReplicaId(0), ReplicaId(1), ReplicaId(2)];
 const START_THREAD_COUNT: usize = 8;
-/// A group's heartbeats are frequent for 24 s after its last request.
-const SETTLING_TIME: Duration = Duration::from_secs(30);
+/// A group's heartbeats are frequent for 24 s after its last request, and its ticks for as long again.
+const SETTLING_TIME: Duration = Duration::from_secs(55);
 const MEASURING_TIME: Duration = Duration::from_secs(5);
 const CLOCK_TICKS_PER_S: f64 = 100.0;
 const RECORD_BYTES: usize = 64;
@@ -144,9 +144,9 @@ async fn measure_nodes(&Arguments { group_count, call_count, .. }: &Arguments) -
     println!("{group_count} groups: all serve after {:.1?}", start_time.elapsed());
 
     let record_counts = logs.drain(..).map(|Log(_, record_count)| record_count).collect();
-    let core_counts = measure_cores(&nodes, tokio::time::sleep(SETTLING_TIME / 2)).await?.1;
+    let core_counts = measure_cores(&nodes, tokio::time::sleep(MEASURING_TIME)).await?.1;
     println!("soon after a request to each group: {core_counts:.2?} cores");
-    tokio::time::sleep(SETTLING_TIME / 2).await;
+    tokio::time::sleep(SETTLING_TIME - MEASURING_TIME).await;
     let core_counts = measure_cores(&nodes, tokio::time::sleep(MEASURING_TIME)).await?.1;
     for ((NodeProcess(child), replica), core_count) in
         nodes.iter().zip(&config.replicas).zip(core_counts)

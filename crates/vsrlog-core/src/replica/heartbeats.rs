@@ -30,6 +30,16 @@ impl Replica {
         }
     }
 
+    /// Like [`Self::handle_crash_notice`], for the boot of `replica` that is heard, if there is one.
+    pub fn handle_node_failure(&mut self, replica: ReplicaId) {
+        let boot_id = self
+            .peers
+            .iter_heard()
+            .find(|&(id, _)| id == replica)
+            .map(|(_, heartbeat)| heartbeat.boot_id);
+        boot_id.into_iter().for_each(|boot_id| self.handle_crash_notice(boot_id));
+    }
+
     /// Returns what this replica's heartbeat says now, without its times and the fields of a link.
     pub(super) fn describe_self(&self) -> Heartbeat {
         let head = self.consensus.get_head();

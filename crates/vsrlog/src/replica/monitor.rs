@@ -112,7 +112,8 @@ pub(super) async fn run_monitor(
         memory_limit.into_iter().for_each(release_memory_near_limit);
         for event in trace_events.try_iter().take(trace_events.len()) {
             tracing::debug!(replica, ?event, "protocol event");
-            if event == TraceEvent::LearnedOfCrash {
+            // A node with many groups logs the failure of another once.
+            if event == TraceEvent::LearnedOfCrash && lifecycle.span.is_none() {
                 tracing::warn!(replica, "the watchdog of a peer has reported its crash");
             }
         }

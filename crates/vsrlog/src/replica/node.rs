@@ -9,6 +9,7 @@ use vsrlog_format::types::{ReplicaId, StateMachineName};
 use vsrlog_storage::FileDisk;
 use vsrlog_transport::{Counters, NodeTransport, ReplicaTransport, TransportStatistics, Waker};
 
+use super::failure_detector::{FailureDetector, GroupList};
 use super::lifecycle::Lifecycle;
 use super::memory_plan::{MemoryPlan, find_memory_limit, release_memory_near_limit};
 use super::network::{
@@ -17,6 +18,7 @@ use super::network::{
 use super::peer_thread::PeerView;
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
+use super::record_file::remove_obsolete_files;
 use super::start::{StartContext, check_config};
 use super::task_group::{TaskGroup, TaskToken};
 use super::{Replica, ReplicaError, ReplicaOptions, directory};
@@ -30,7 +32,7 @@ const EVENT_LOOP_COUNT: usize = 4;
 const PROGRAM_NAME: &str = "vsrlog-node";
 /// Holds one heartbeat of each of about 1,000 groups of an event loop.
 const HEARTBEAT_BUFFER_BYTES: usize = 512 << 10;
-const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MONITOR_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A process's share of a deployment: one port, one certificate, and the threads and connections on which it runs
 /// replicas of many groups. A *group* is a cluster in every other respect.
@@ -53,6 +55,7 @@ struct RunningNode {
     /// Each replica holds a clone until it has stopped.
     token: TaskToken,
     replicas: Vec<Weak<Lifecycle>>,
+    groups: GroupList,
 }
 
 impl Node {
@@ -63,6 +66,8 @@ impl Node {
         let lifecycle = Arc::new(Lifecycle::new(id, directory.clone()));
         let directory_lock =
             FileDisk::open(directory).map_err(|cause| lifecycle.convert_storage_error(cause))?;
+        // Each replica logs why the directory is unusable.
+        let _ = remove_obsolete_files(&config.storage.runtime_directory);
         let memory_limit = find_memory_limit(config);
         let network = bind_port(config, &lifecycle, memory_limit)?;
         let (transport, threads) =
@@ -74,18 +79,35 @@ impl Node {
             let linked_replicas = ids.filter(|&id| view_transport.is_connected(id)).collect();
             PeerView { membership: membership.clone(), is_current: true, linked_replicas }
         })?;
+        let (groups, (failure_log, failed_nodes)) =
+            (GroupList::default(), crossbeam_channel::bounded(config.replicas.len()));
+        event_loops[0].create_waker().attach_task(FailureDetector::new(
+            Arc::clone(&transport),
+            Arc::clone(&groups),
+            config.iter_replica_ids().filter(|&peer| peer != id),
+            Duration::from_millis(config.protocol.suspicion_timeout_ms),
+            failure_log,
+        ));
         let transport_counters = transport.get_counters();
         let running_node = RunningNode {
             transport,
             event_loops,
             token: tasks.create_token(),
             replicas: Vec::new(),
+            groups,
         };
         let state = Arc::new(Mutex::new(Some(running_node)));
         let (monitor, monitored_state) = (TaskGroup::new(&lifecycle, &threads), Arc::clone(&state));
         monitor.spawn_task(Role::Monitor, async move |lifecycle| {
-            while lifecycle.wait_for_poll(MEMORY_POLL_INTERVAL).await {
+            while lifecycle.wait_for_poll(MONITOR_INTERVAL).await {
                 memory_limit.into_iter().for_each(release_memory_near_limit);
+                for peer in failed_nodes.try_iter().take(failed_nodes.len()) {
+                    tracing::warn!(
+                        node = id.0,
+                        peer = peer.0,
+                        "a node is silent or has stopped, so its groups replace it as their primary"
+                    );
+                }
             }
             let running_node = lock_state(&monitored_state).take();
             running_node.expect("only this task stops the node").stop_replicas(&lifecycle, tasks);
@@ -184,6 +206,9 @@ impl Node {
         )?;
         node.replicas.retain(|replica| replica.strong_count() > 0);
         node.replicas.push(Arc::downgrade(&context.lifecycle));
+        let mut groups = node.groups.lock().unwrap_or_else(PoisonError::into_inner);
+        groups.retain(|_, protocol| protocol.strong_count() > 0);
+        groups.insert(group_id, Arc::downgrade(&protocol));
         Ok(Attachment {
             threads: Arc::clone(&self.threads),
             transport: Arc::new(transport),

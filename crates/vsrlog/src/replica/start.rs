@@ -30,6 +30,7 @@ use crate::runtime::Tenancy;
 pub(super) struct StartContext<'a> {
     pub(super) config: &'a Config,
     pub(super) replica: ReplicaId,
+    tenancy: Tenancy,
     pub(super) boot_secret: BootSecret,
     pub(super) state_machine_name: StateMachineName,
     /// That of `config`, within the memory limit, and with the properties of the state machine.
@@ -133,6 +134,7 @@ impl<'a> StartContext<'a> {
         Ok(Self {
             config,
             replica,
+            tenancy,
             boot_secret: BootSecret(crate::random::generate_unique_number().to_le_bytes()),
             state_machine_name: name,
             protocol_config,
@@ -202,7 +204,7 @@ impl<'a> StartContext<'a> {
             self.memory_limit,
         );
         monitor::log_ignored_tolerance(replica, &membership, config.protocol.rollback_tolerance);
-        let record_file = RecordFile::open_configured(config, replica);
+        let record_file = RecordFile::open_configured(config, replica, self.tenancy);
         let restart_record =
             find_record_with_added_voters(config, replica, &membership, options.trust_disk)
                 .or_else(|| record_file.as_ref()?.load_record());

@@ -115,6 +115,7 @@ pub(super) fn start_workers(
         trace_events,
         view_changes,
         status: Arc::clone(&status),
+        election_permit: None,
         next_status_time: Default::default(),
         deferred_executions: Vec::new(),
         next_report_time: Default::default(),

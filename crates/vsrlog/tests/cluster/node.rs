@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tempfile::TempDir;
@@ -247,6 +247,39 @@ async fn stalled_and_panicking_groups_stop_only_themselves() {
     for (count, call) in (3..).zip(large_calls) {
         assert_eq!(get_count(&call.await.unwrap()), count);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn groups_replace_a_failed_node_without_their_own_timeout() {
+    const SUSPICION_TIMEOUT: Duration = Duration::from_secs(30);
+    let mut deployment = Deployment::start(3);
+    let groups = [(); 8].map(|()| {
+        let mut group = deployment.create_group(&ALL_NODES);
+        group.protocol.suspicion_timeout_ms = SUSPICION_TIMEOUT.as_millis() as u64;
+        group
+    });
+    let replicas =
+        groups.each_ref().map(|group| deployment.start_group(group, RequestCounter::default));
+    wait_until("all replicas are ready", || {
+        replicas.iter().flatten().all(|replica| replica.get_status().is_ready())
+    })
+    .await;
+    let failed_id = replicas[0][0].get_status().primary;
+
+    let failure_time = Instant::now();
+    drop(deployment.nodes.remove(failed_id.to_index()));
+    wait_until("every group has a primary on another node", || {
+        let is_other_primary = |replica: &Replica| {
+            let status = replica.get_status();
+            status.is_ready() && status.primary == status.id && status.id != failed_id
+        };
+        replicas.iter().all(|replicas| replicas.iter().any(is_other_primary))
+    })
+    .await;
+    // The last heartbeat was up to a third of the timeout before the failure.
+    assert!(failure_time.elapsed() < SUSPICION_TIMEOUT * 2 / 3);
+    let clients = join_all(groups.iter().map(connect_client)).await;
+    join_all(clients.iter().map(|client| commit_requests(client, 0, 1))).await;
 }
 
 #[tokio::test]

@@ -23,6 +23,7 @@ use vsrlog_format::types::{Checksum, ReplicaId, ReplicaSet};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::config::Config;
+use crate::runtime::Tenancy;
 
 const FILE_NAME_PREFIX: &str = "vsrlog-restart-";
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
@@ -72,7 +73,11 @@ pub(super) struct RecordFile {
 
 impl RecordFile {
     /// Opens the file of `replica`, whose data directory is locked, or logs why it has none.
-    pub(super) fn open_configured(config: &Config, replica: ReplicaId) -> Option<Self> {
+    pub(super) fn open_configured(
+        config: &Config,
+        replica: ReplicaId,
+        tenancy: Tenancy,
+    ) -> Option<Self> {
         let directory = &config.storage.runtime_directory;
         let owner = format_owner(config, replica);
         let data_directory = &config.replicas[replica.to_index()].data_directory;
@@ -83,18 +88,26 @@ impl RecordFile {
                  crash of this process needs one more vote: {error}"
             );
         };
-        Self::open(directory, &owner, data_directory).inspect_err(log_error).ok()
+        // The removal examines every file, so a node with many groups does it once.
+        let open =
+            if tenancy == Tenancy::SingleGroup { Self::open } else { Self::open_without_removal };
+        open(directory, &owner, data_directory).inspect_err(log_error).ok()
     }
 
     fn open(directory: &Path, owner: &str, data_directory: &Path) -> io::Result<Self> {
+        remove_obsolete_files(directory)?;
+        Self::open_without_removal(directory, owner, data_directory)
+    }
+
+    fn open_without_removal(
+        directory: &Path,
+        owner: &str,
+        data_directory: &Path,
+    ) -> io::Result<Self> {
         let data_directory = fs::canonicalize(data_directory)?;
         let (path, binding) =
             (data_directory.as_os_str().as_bytes(), compute_binding(&data_directory)?);
-        // A disk could be rolled back together with a file on it.
-        if rustix::fs::statfs(directory)?.f_type != TMPFS_MAGIC {
-            return Err(io::Error::other("its file system is not tmpfs"));
-        }
-        remove_obsolete_files(directory)?;
+        check_tmpfs(directory)?;
         let name = format!("{}{binding:016x}", format_name_prefix(owner));
         let file = open_private_file(&directory.join(name), OFlags::CREATE)?;
         wait_for_lock(&file)?;
@@ -195,6 +208,14 @@ fn wait_for_lock(file: &File) -> Result<(), TryLockError> {
     }
 }
 
+/// A disk could be rolled back together with a file on it.
+fn check_tmpfs(directory: &Path) -> io::Result<()> {
+    match rustix::fs::statfs(directory)?.f_type {
+        TMPFS_MAGIC => Ok(()),
+        _ => Err(io::Error::other("its file system is not tmpfs")),
+    }
+}
+
 /// Returns a hash of the kernel's boot, and of the path and identity of `data_directory`.
 fn compute_binding(data_directory: &Path) -> io::Result<u64> {
     // A sandbox may hide the boot id. tmpfs does not outlive the boot in any case.
@@ -231,7 +252,8 @@ fn open_private_file(path: &Path, flags: OFlags) -> io::Result<File> {
 /// Removes this user's files whose data directory has been deleted or replaced, unless their replica
 /// runs. It skips the latest [`RETAINED_FILE_COUNT`] files, and those of other mount namespaces.
 /// Another replica's file system may hang, so it waits for at most [`REMOVAL_TIMEOUT`].
-fn remove_obsolete_files(directory: &Path) -> io::Result<()> {
+pub(super) fn remove_obsolete_files(directory: &Path) -> io::Result<()> {
+    check_tmpfs(directory)?;
     let is_record =
         |entry: &DirEntry| entry.file_name().as_bytes().starts_with(FILE_NAME_PREFIX.as_bytes());
     let mut entries = Vec::from_iter(fs::read_dir(directory)?.flatten().filter(is_record));

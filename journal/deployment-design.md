@@ -1,0 +1,47 @@
+# Groups in a deployment: the design above the node
+
+[The node](node-runtime.md) runs groups that its program names. This is the design of the rest, and none of it is built. It has two tracks that share only the types of the first section.
+
+## What exists
+
+| Interface | Contract |
+|---|---|
+| `Config::to_group_config(id, members)` | A group is described by its id and its initial nodes. The result works with every client and tool. |
+| `format_group(config, node)` | Atomic, and fails if the directory exists. It does not know whether it has run before, so its caller must. |
+| `Node::start_replica` | Returns a `Replica`. A missing directory starts a replacement. `Replica::wait_async` reports a failed or removed one. |
+| `ConnectionError::UnknownGroup` | A node does not run the group. The client keeps dialing. It proves neither a move nor a deletion. |
+| `NodeTransport::probe_peer`, `FailureDetector` | Each node's own opinion of the others. It may be wrong, so it may start elections, and never a deletion. |
+| `peer_thread::PeerView` | The nodes to dial. A `Node` returns those of its configuration. |
+| `Lifecycle::wait_for_poll`, `TaskGroup::spawn_task` | Periodic work without a thread. |
+
+The tracks first agree on two types in `vsrlog-format`: `NodeId(u16)`, and `GroupRoute { group_id, state_machine, generation, members: Vec<(ReplicaId, NodeId)> }`.
+
+## Track A: the catalog
+
+It owns a new crate without I/O, `deployment.rs`, and the commands. It uses only the public `Node`.
+
+1. **The state machine.** The catalog is a group with an id that derives from the deployment's. Its records are `Node { address, zone, boot_id, state }` and
+   `Group { name, route, settings, state }`, where the state is `Forming { boots }`, `Active`, `Moving { from, to }` or `Deleted`. A query returns the routes that have changed since a generation.
+2. **The reconciler** of each node is a pure function from the catalog's records, its directories and its replicas' statuses to actions: format, start, change the membership, hand over, delete.
+   - It formats only if `Forming` names its current boot, and at most once in that boot. After a failed formation the catalog draws a new id. That makes `format_group` private.
+   - A group's own membership is authoritative. A move uses the existing steps: add a standby, promote it, remove the old member.
+   - It deletes only after `Deleted` or its own removal. A group that the catalog lacks stays.
+   - At a start it opens every directory in `groups/` without the catalog. The state machine's name is in the superblock, so `Node` needs a registry of constructors by name. The node is ready once all are.
+3. **Placement** spreads over zones, uses few distinct sets of nodes, and balances primaries by handovers.
+4. The simulator crashes and erases a node at each step of a creation, a move and a deletion.
+
+## Track B: routing, and the node's limits
+
+It owns `vsrlog-transport`, the clients, `runtime/` and `replica/node.rs`.
+
+1. **Node ids.** `Identity::Node(NodeId)` replaces the replica's id in a node's certificate, and in `DialTarget`. `ReplicaTransport::set_members` gives a group its table from replica to node, which
+   `send_to_replica` reads. `GroupTable::deliver_messages` must then drop a message whose node is not in that table, because replica ids are reused. A route has 4 bits for the dialer, so an
+   acceptor needs one driver for the ids that are equal modulo 15, and `admit_replicas` takes that class. Nodes dial only those with which they share a group.
+2. **Client routing.** A `RouteSource` returns the `GroupRoute` of a name, and the client asks it again after `UnknownGroup` from all members. A fixed table serves until the catalog exists.
+   The connectors of a deployment first share one `ClientSocketPool`. Sharing connections comes second: `Receiver` already splits a stream by group, and a client would add a group to a connection with a message instead of its hello.
+   A certificate's prefixes are checked in `GroupTable::find_client_owner`.
+3. **Node heartbeats** need a message only for what packets do not show: the node's boot id, its load and its free space, which the catalog needs. With the boot id in the hello, a watchdog's crash notice can start the elections
+   80 ms earlier. Groups can then tick more slowly, and need no heartbeat at every tick after a request, which is most of a lightly used group's processor time.
+4. **Budgets.** One `Reserve` and one `DiskLoad` for the node save 12 of a group's 14 MiB. One file of restart records, the node's lock instead of each directory's, and a shared cache of descriptors remove the six descriptors.
+   The node divides its memory through `MemoryPlan::update_budget`, and refuses a group that does not fit.
+5. The journal below `Disk` then removes the limit of about 5,000 commits/s.
