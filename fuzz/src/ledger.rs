@@ -6,9 +6,13 @@ use fernhollow::wire::history::{
     DeletionBound, ExportPage, ExportRange, HistoryCut, Import, LaterTotals, SummedAccount,
     decode_step, encode_query_at,
 };
+use fernhollow::wire::jobs::{
+    JobCommit, JobQuery, JobRow, RowDigest, decode_job_page, encode_upload,
+};
 use fernhollow::wire::old_index::{IndexPage, IndexPart, PartHeader};
 use fernhollow::wire::{
-    Operation, Write, decode_reply, decode_results, encode_request, encode_transfers,
+    HoldSearch, Operation, PastWrite, Write, decode_hold_page, decode_reply, decode_results,
+    encode_request, encode_transfers,
 };
 use fernhollow::{
     Account, ExportedTransfer, Ledger, LedgerLimits, MAX_BATCH_SIZE, Transfer, TransferResult,
@@ -38,6 +42,7 @@ pub fn check_ledger_wire(input: &[u8]) -> bool {
         let _ = decode_step::<LaterTotals>(&body, item_count);
         let _ = ExportPage::decode(&body);
         let _ = IndexPage::decode(&body);
+        let _ = (decode_job_page(&body), decode_hold_page(&body));
 
         let write = Write::decode(&body);
         if let Ok(Write::CreateTransfers(packed)) = &write {
@@ -60,13 +65,20 @@ pub fn check_ledger(input: &[u8]) -> bool {
     let mut ledger = Ledger::with_limits(limits).unwrap().with_id_cache_size(0);
     let mut checkpoint = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
     let (mut body, mut is_valid) = (encode_accounts(), false);
+    let mut last_op = 0;
     for op in 1..=8 {
         let mut context =
-            ApplyContext::new(OpNumber(op), Timestamp((NOW_MS + op * 1000) * 1_000_000));
+            ApplyContext::new(OpNumber(last_op + 1), Timestamp((NOW_MS + op * 1000) * 1_000_000));
         context.format = if op <= 2 { 1 } else { context.format };
         is_valid = limit_allocation(MAX_ALLOCATED_BYTES, || {
             check_body(&mut ledger, &context, &checkpoint, &body)
         });
+        if ledger.find_next_deadline().is_some_and(|deadline| context.has_reached(deadline)) {
+            context.op.0 += 1;
+            ledger.apply_timer(&context);
+            ledger.finish_request();
+        }
+        last_op = context.op.0;
         if input.is_empty() {
             break;
         }
@@ -99,10 +111,8 @@ fn check_body(
         let results =
             decode_results(&reply, packed.unpack_transfers().len(), TransferResult::from_code);
         // Format 1 reserved the header's options.
-        // These contexts have version 1, which has no guards.
-        let is_supported =
-            (context.format > 1 || body[2..4] == [0, 0]) && packed.get_guard().is_none();
-        assert_eq!(results.is_ok(), is_supported, "{:?}", results.err());
+        let is_supported = context.format > 1 || body[2..4] == [0, 0];
+        assert!(results.is_ok() == is_supported || packed.get_guard().is_some(), "{results:?}");
     }
     write.is_ok()
 }
@@ -114,7 +124,7 @@ fn encode_accounts() -> Vec<u8> {
 }
 
 fn build_body(input: &mut Input<'_>) -> Vec<u8> {
-    let mut body = match input.take_index(12) {
+    let mut body = match input.take_index(15) {
         0 => input.take_slice().to_vec(),
         1 => encode_accounts(),
         2 => encode_request(Operation::LookupAccounts, &[1_u128, 9]),
@@ -128,10 +138,53 @@ fn build_body(input: &mut Input<'_>) -> Vec<u8> {
         }
         5 | 6 => build_history_body(input),
         7 | 8 => build_index_body(input),
+        12.. => build_job_body(input),
         _ => encode_transfers(&[build_transfer(input), build_transfer(input)]),
     };
     (0..input.take_index(4)).for_each(|_| input.patch_bytes(&mut body));
     body
+}
+
+/// Returns a request or a query of an import job, of a loaded history, or of the list of holds.
+fn build_job_body(input: &mut Input<'_>) -> Vec<u8> {
+    let transfer =
+        Transfer { debit_account_id: 2, credit_account_id: 1, amount: 1, ..Transfer::default() };
+    let rows =
+        [0, 1].map(|index| JobRow { index, flags: index as u8, transfer, ..JobRow::default() });
+    let (name_id, number) = (u128::MAX, input.take_index(2) as u32);
+    match input.take_index(8) {
+        0 | 1 => encode_upload(1, &rows, usize::MAX).next().expect("the rows have one part"),
+        2 | 3 => {
+            let staged = RowDigest::from_rows(&rows);
+            let commit = JobCommit {
+                name_id,
+                upload_id: 1,
+                staged,
+                row_count: 2,
+                expected_run_count: number,
+                ..JobCommit::default()
+            };
+            encode_request(Operation::CommitJob, &[commit])
+        }
+        4 => encode_request(Operation::CancelJob, &[[name_id, 1][number as usize]]),
+        5 => encode_request(
+            Operation::ReadJob,
+            &[JobQuery { name_id, first_page: 0, min_span_count: 1 }],
+        ),
+        6 => {
+            let search =
+                HoldSearch { account_id: number.into(), max_count: 1, ..HoldSearch::default() };
+            encode_request(Operation::ListHolds, &[search])
+        }
+        _ => {
+            let write = PastWrite { timestamp_ns: NOW_MS * 1_000_000, expected_transfer_count: 0 };
+            [
+                encode_request(Operation::LoadHistory, &[write]),
+                encode_transfers(&[build_transfer(input)]),
+            ]
+            .concat()
+        }
+    }
 }
 
 fn build_history_body(input: &mut Input<'_>) -> Vec<u8> {

@@ -79,7 +79,7 @@ impl LedgerClient {
     }
 
     /// Like [`LedgerClient::set_table_limits`], but the ledger refuses it with [`Refusal::GuardFailed`](crate::Refusal::GuardFailed)
-    /// unless its limits are `expected`. It needs version 2 of the ledger.
+    /// unless its limits are `expected`.
     pub fn replace_table_limits(
         &self,
         expected: TableLimits,

@@ -1,6 +1,6 @@
 //! `fernhollow limits`: the numbers of holds and unique references, and their limits.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fernhollow::wire::ReplyError;
 use fernhollow::{LedgerClient, LedgerError, Refusal, TableLimits, TableUsage};
@@ -10,7 +10,6 @@ use vsrlog_cli::{ClientArguments, convert_later_error};
 use super::output::{Cell, FormatArguments};
 use super::{parse_seconds, run_with_ledger};
 
-const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -31,25 +30,15 @@ pub(crate) struct Arguments {
 }
 
 /// Applies `change_limits` to the current limits, so that it undoes no concurrent change of another limit.
-///
-/// That needs version 2 of the ledger, for which it waits up to `timeout`. Returns whether the limits are changed.
 async fn update_limits(
     client: &LedgerClient,
-    timeout: Duration,
     change_limits: impl Fn(TableLimits) -> TableLimits,
-) -> Result<bool, LedgerError> {
-    let start_time = Instant::now();
+) -> Result<(), LedgerError> {
     loop {
         let current = client.get_table_usage().await?.limits;
         match client.replace_table_limits(current, change_limits(current)).await {
             Err(LedgerError::Reply(ReplyError::Refused(Refusal::GuardFailed))) => {}
-            Err(LedgerError::Reply(ReplyError::Refused(Refusal::UnsupportedOperation))) => {
-                if start_time.elapsed() >= timeout {
-                    return Ok(false);
-                }
-                tokio::time::sleep(ACTIVATION_POLL_INTERVAL).await;
-            }
-            result => return result.map(|()| true),
+            result => return result,
         }
     }
 }
@@ -68,21 +57,13 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         })?
     } else {
         client.run_with_operator(async |client| {
-            let (timeout, client) = (client.get_timeout(), LedgerClient::new(client.clone()));
+            let client = LedgerClient::new(client.clone());
             let change_limits = |current: TableLimits| TableLimits {
                 max_hold_count: max_holds.unwrap_or(current.max_hold_count),
                 max_reference_count: max_references.unwrap_or(current.max_reference_count),
                 reference_age_s: reference_age.map_or(current.reference_age_s, u64::from),
             };
-            if let (Some(max_hold_count), Some(max_reference_count), Some(age_s)) = (max_holds, max_references, reference_age) {
-                let limits = TableLimits { max_hold_count, max_reference_count, reference_age_s: age_s.into() };
-                client.set_table_limits(limits).await?;
-            } else if !update_limits(&client, timeout, change_limits).await? {
-                anyhow::bail!(
-                    "version 2 of the ledger is not active, so this change could undo a concurrent one, and it had no effect; \
-                     start and upgrade every member, or pass all of --max-holds, --max-references and --reference-age"
-                );
-            }
+            update_limits(&client, change_limits).await?;
             let usage = client.get_table_usage().await.map_err(|error| match error {
                 LedgerError::Client(error) => {
                     convert_later_error(error, "the limits are changed, but cannot be read")

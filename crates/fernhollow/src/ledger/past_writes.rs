@@ -26,6 +26,22 @@ pub(super) fn unwrap_request<'a>(
 }
 
 impl Ledger {
+    fn is_loading(&self) -> bool {
+        self.counters.write_op == self.last_loaded_op
+    }
+
+    /// Returns the batch whose ids `request` needs, and its context. Once the loading has ended, no client can make the
+    /// ledger read the ids of a past window.
+    #[inline]
+    pub(super) fn find_executed_batch<'a>(
+        &self,
+        context: &ApplyContext,
+        request: &'a [u8],
+    ) -> (ApplyContext, &'a [u8]) {
+        let (past_context, batch, _) = unwrap_request(context, request);
+        if self.is_loading() { (past_context, batch) } else { (*context, request) }
+    }
+
     /// Returns why `write` is refused. `context` is that of [`unwrap_request`].
     pub(super) fn check_past_write(
         &self,
@@ -37,7 +53,7 @@ impl Ledger {
             Err(Refusal::OperatorRequired)
         } else if write.timestamp_ns != context.timestamp.0 {
             Err(Refusal::FutureTime)
-        } else if counters.write_op != self.last_loaded_op
+        } else if !self.is_loading()
             || write.timestamp_ns < counters.timestamp_ns
             || write.expected_transfer_count != counters.transfer_count
         {
