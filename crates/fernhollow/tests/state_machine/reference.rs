@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use vsrlog_harness::records::Batch;
+use vsrlog_harness::records::{Batch, Caller};
 use vsrlog_harness::verifier::ReferenceLedger;
 
 use crate::conversion::{export_account, export_account_state, export_summary, export_transfer};
@@ -35,6 +35,7 @@ fn compare_step(ledger: &mut TestLedger, reference: &mut ReferenceLedger, step: 
         ),
     };
     let mut expected = Vec::new();
+    reference.set_caller(Caller::BeforeThirdVersion);
     reference.apply_batch(&batch, ledger.now_ms * 1_000_000, &mut expected);
     assert_eq!(actual, expected);
 }

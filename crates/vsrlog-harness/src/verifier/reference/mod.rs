@@ -147,7 +147,7 @@ mod tests {
         let mut ledger = create_ledger(ID_BUDGET);
         for (id, code, flags, expected) in [
             (0, 0, 2, AccountResult::IdMustNotBeZero),
-            (1, 0, 8, AccountResult::ReservedField),
+            (1, 0, 16, AccountResult::ReservedField),
             (1, 0, 0, AccountResult::Exists),
             (1, 9, 0, AccountResult::ExistsWithDifferentFields),
             (4, 9, 1, AccountResult::Ok),
