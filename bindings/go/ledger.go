@@ -128,16 +128,6 @@ func (ledger *LedgerClient) ExportTransfers(from Position) *Subscription[Transfe
 	return openSubscription(ledger.session, operationExportTransfers, arguments{Position: from}, decodeItems[TransferState])
 }
 
-// ExportTransfersAfter returns the decided transfers after one that the caller has consumed. Reads fail with
-// [ErrorKindRolledBack] if the ledger has no transfer with that position and timestamp.
-func (ledger *LedgerClient) ExportTransfersAfter(consumed Position, timestampNs uint64) *Subscription[TransferState] {
-	args := arguments{Position: consumed, TimestampNs: timestampNs}
-	if timestampNs == 0 {
-		args.Position = consumed.Next()
-	}
-	return openSubscription(ledger.session, operationExportTransfers, args, decodeItems[TransferState])
-}
-
 // ExportIncompleteTransfers is like ExportTransfers, but also returns what remains of the ops from which release
 // 0.1.0 may have discarded transfers.
 func (ledger *LedgerClient) ExportIncompleteTransfers(from Position) *Subscription[TransferState] {

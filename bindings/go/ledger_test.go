@@ -43,20 +43,21 @@ func TestTransfersExecuteOnceAndInOrderAcrossFailover(t *testing.T) {
 			killPrimary(t, "LEDGER_PRIMARY_PID")
 		}
 	}
-	for index, state := range readItems(export, len(submitted)) {
+	states := readItems(export, len(submitted))
+	for index, state := range states {
 		reply := unwrapResult(calls[index/batchSize].Wait(ctx))
 		assertEqual(t, reply.Results[index%batchSize].Result, TransferResultOK)
 		assertEqual(t, state, TransferState{
 			Transfer: submitted[index], TimestampNs: reply.TimestampNs, Amounts: Amounts{Posted: 3}, Presence: PresenceFound,
-			Position: Position{Op: reply.Op, Index: reply.FirstItemIndex + uint32(index%batchSize)},
+			Position: Position{Op: reply.Op, Index: reply.FirstItemIndex + uint32(index%batchSize), Timeline: state.Position.Timeline},
 		})
 	}
-	firstReply := unwrapResult(calls[0].Wait(ctx))
-	firstPosition := Position{Op: firstReply.Op, Index: firstReply.FirstItemIndex}
-	resumed := ledger.ExportTransfersAfter(firstPosition, firstReply.TimestampNs)
+	firstPosition := states[0].Position
+	resumed := ledger.ExportTransfers(firstPosition.Next())
 	defer resumed.Close()
 	assertEqual(t, readItems(resumed, 1)[0].Transfer, submitted[1])
-	rolledBack := ledger.ExportTransfersAfter(firstPosition, firstReply.TimestampNs+1)
+	firstPosition.Timeline++
+	rolledBack := ledger.ExportTransfers(firstPosition.Next())
 	defer rolledBack.Close()
 	assertRefusal(t, getError(rolledBack.NextBatch(ctx)), ErrorKindRolledBack)
 	assertEqual(t, unwrapResult(ledger.CreateTransfers(ctx, submitted[:1])).Results[0].Result, TransferResultExists)
@@ -99,7 +100,9 @@ func TestHoldsReferencesAndControls(t *testing.T) {
 	past := unwrapResult(ledger.LookupAccountsAt(ctx, first.Op, []Uint128{customer})).Results[0]
 	assertEqual(t, []Uint128{past.Debits, past.Credits, past.DebitsPending}, []Uint128{{}, NewUint128(100), NewUint128(80)})
 	export := ledger.ExportTransfers(unwrapResult(ledger.FindPositionAtTime(ctx, first.TimestampNs)))
-	assertEqual(t, readItems(export, 2)[1], states[0])
+	exported := readItems(export, 2)[1]
+	exported.Position.Timeline = 0
+	assertEqual(t, exported, states[0])
 
 	update := AccountUpdate{ID: customer, OverdraftLimit: 50, Flags: AccountControlsCreditsFrozen}
 	assertEqual(t, unwrapResult(ledger.UpdateAccounts(ctx, []AccountUpdate{update})).Results, []AccountResult{AccountResultOK})

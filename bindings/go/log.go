@@ -1,8 +1,11 @@
 package vsrlog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"regexp"
+	"strconv"
 	"sync/atomic"
 )
 
@@ -15,14 +18,46 @@ type Record struct {
 	Body []byte
 }
 
+var positionPattern = regexp.MustCompile(`^([0-9]+)(?:\.([0-9]+))?(?:@([0-9a-fA-F]{8}))?$`)
+
 // Next returns the position from which a subscription continues after the item at this one.
 func (position Position) Next() Position {
-	return Position{Op: position.Op, Index: max(position.Index, position.Index+1)}
+	position.Index = max(position.Index, position.Index+1)
+	return position
 }
 
-// String returns the form OP.INDEX, which the commands accept.
+// NextOp returns the position after all items of this one's op.
+func (position Position) NextOp() Position {
+	return Position{Op: max(position.Op, position.Op+1), Timeline: position.Timeline}
+}
+
+// Compare orders two positions by their ops and indexes. Unlike ==, it ignores the timelines.
+func (position Position) Compare(other Position) int {
+	if position.Op != other.Op {
+		return cmp.Compare(position.Op, other.Op)
+	}
+	return cmp.Compare(position.Index, other.Index)
+}
+
+// String returns the form OP.INDEX@TIMELINE, or OP.INDEX without a timeline, which the commands accept.
 func (position Position) String() string {
-	return fmt.Sprintf("%d.%d", position.Op, position.Index)
+	if position.Timeline == 0 {
+		return fmt.Sprintf("%d.%d", position.Op, position.Index)
+	}
+	return fmt.Sprintf("%d.%d@%08x", position.Op, position.Index, position.Timeline)
+}
+
+// ParsePosition reads the result of [Position.String], or an op.
+func ParsePosition(text string) (Position, error) {
+	if parts := positionPattern.FindStringSubmatch(text); parts != nil {
+		op, opErr := strconv.ParseUint(parts[1], 10, 64)
+		index, indexErr := strconv.ParseUint("0"+parts[2], 10, 32)
+		timeline, timelineErr := strconv.ParseUint("0"+parts[3], 16, 32)
+		if opErr == nil && indexErr == nil && timelineErr == nil {
+			return Position{Op: op, Index: uint32(index), Timeline: uint32(timeline)}, nil
+		}
+	}
+	return Position{}, fmt.Errorf("text is %q, expected OP, OP.INDEX or OP.INDEX@TIMELINE", text)
 }
 
 // LogClient is a session with a cluster that runs a plain log. Its writes execute in the order in which they start.
@@ -67,19 +102,9 @@ func (log *LogClient) ReadRecords(ctx context.Context, from Position, maxCount u
 	return runCall(ctx, log.session, operationReadRecords, args, nil, decodeRecords)
 }
 
-// Subscribe returns the records from a position on.
+// Subscribe returns the records from a position on. Reads fail with [ErrorKindRolledBack] if it is of another history.
 func (log *LogClient) Subscribe(from Position) *Subscription[Record] {
 	return openSubscription(log.session, operationSubscribe, arguments{Position: from}, decodeRecords)
-}
-
-// SubscribeAfter returns the records after one that the caller has consumed. Reads fail with [ErrorKindRolledBack]
-// if the log has no record with that position and timestamp.
-func (log *LogClient) SubscribeAfter(consumed Position, timestampNs uint64) *Subscription[Record] {
-	args := arguments{Position: consumed, TimestampNs: timestampNs}
-	if timestampNs == 0 {
-		args.Position = consumed.Next()
-	}
-	return openSubscription(log.session, operationSubscribe, args, decodeRecords)
 }
 
 // GetBounds returns what the log holds.

@@ -48,8 +48,13 @@ func TestWritersAndConditionalAppends(t *testing.T) {
 	unwrapResult(log.AppendAfter(ctx, position, nil, []byte{0, 255}))
 	records := unwrapResult(log.ReadRecords(ctx, position, 10))
 	assertEqual(t, [][]byte{records[0].Body, records[1].Body, records[2].Body}, [][]byte{[]byte("a"), {}, {0, 255}})
-	assertEqual(t, unwrapResult(log.SubscribeAfter(position, records[0].TimestampNs).NextBatch(ctx)), records[1:])
-	assertRefusal(t, getError(log.SubscribeAfter(position, 1).NextBatch(ctx)), ErrorKindRolledBack)
+	assertEqual(t, unwrapResult(log.Subscribe(unwrapResult(ParsePosition(position.String())).Next()).NextBatch(ctx)), records[1:])
+	assertEqual(t, unwrapResult(ParsePosition(position.String())), records[0].Position)
+	assertEqual(t, getError(ParsePosition("5.7@2a")) != nil, true)
+	assertEqual(t, unwrapResult(log.Subscribe(Position{Op: position.Op + 1}).NextBatch(ctx)), records[1:])
+	position.Timeline++
+	assertEqual(t, position.Compare(records[0].Position), 0)
+	assertRefusal(t, getError(log.Subscribe(position.NextOp()).NextBatch(ctx)), ErrorKindRolledBack)
 }
 
 func TestEndedContextStopsWriter(t *testing.T) {

@@ -93,7 +93,8 @@ type Position struct {
 	// The index among the items of that op.
 	Index uint32
 
-	_ [4]byte
+	// Identifies the history before the position, or 0 for any history. Store it with the other fields.
+	Timeline uint32
 }
 
 // The fields that precede the body of a fetched record. Bodies are not padded, so a header may be unaligned.
@@ -502,7 +503,7 @@ const (
 	// Returns up to max_count records from position on, and waits for no new one.
 	operationReadRecords operation = 37
 
-	// Creates the handle of a subscription from position, which is usable at once. Unless timestamp_ns is 0, it skips the record at position, and checks that it has that time.
+	// Creates the handle of a subscription from position, which is usable at once.
 	operationSubscribe operation = 38
 
 	// Returns LogBounds.
@@ -550,7 +551,7 @@ const (
 	// Returns the position from which an export has the transfers since timestamp_ns.
 	operationFindOpAtTime operation = 73
 
-	// Creates the handle of an export from position with flags, which is usable at once. Unless timestamp_ns is 0, it skips the transfer at position, and checks that it has that time.
+	// Creates the handle of an export from position with flags, which is usable at once.
 	operationExportTransfers operation = 74
 
 	// Takes a StatementQuery, and returns a StatementHeader, a cursor and up to max_count StatementRows.
@@ -621,7 +622,7 @@ const (
 	// The requested op is no longer retained. The position of the error is the first that is.
 	ErrorKindTrimmed ErrorKind = 8
 
-	// The log differs from what was consumed, from the position of the error on, because all disks were rolled back.
+	// The position of the error is of another history, as after a rollback of all disks.
 	ErrorKindRolledBack ErrorKind = 9
 
 	// A restore discarded the requested op. The position of the error has the last op that was kept.

@@ -36,7 +36,7 @@ pub fn check_plain_log(input: &[u8]) -> bool {
             for index in 0..input.take_index(6) as u32 {
                 let body = vec![records.len() as u8; input.take_index(80).pow(2)];
                 request.extend([&encode_size(&body)[..], &body].concat());
-                records.push((Position { op, index }, body));
+                records.push((Position::new(op, index), body));
             }
         }
         let context = ApplyContext::new(op, Timestamp(op.0 * 400_000_000));
@@ -68,7 +68,7 @@ pub fn check_plain_log(input: &[u8]) -> bool {
 
 fn build_query(input: &mut Input<'_>) -> Vec<u8> {
     let mut take_number = || [0, 1, 2, 3, 4, 5, 6, 7, 8, u64::MAX][input.take_index(10)];
-    let from = Position { op: OpNumber(take_number()), index: take_number() as u32 };
+    let from = Position::new(OpNumber(take_number()), take_number() as u32);
     let limit = take_number();
     let query = match input.take_index(4) {
         0 => Query::Fetch(from),
@@ -91,7 +91,7 @@ fn check_fetch_reply(reply: &[u8], expected: &[Record], first_op: OpNumber) {
     let (mut records, mut last_op) = (Vec::new(), OpNumber(u64::MAX));
     while let Some(mut frame) = Frame::take_from(&mut frames) {
         last_op = frame.op;
-        let mut position = Position { op: frame.op, index: std::mem::take(&mut first_index) };
+        let mut position = Position::new(frame.op, std::mem::take(&mut first_index));
         while let Some(body) = take_record(&mut frame.records) {
             records.push((position, body.to_vec()));
             position = position.to_next();

@@ -3,21 +3,21 @@
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
-use vsrlog::{Append, LogBounds, OpNumber, Position, Retention};
+use vsrlog::{Append, LogBounds, OpNumber, Position, Retention, TimelineId};
 
 use crate::operation::{Operation, start_operation};
 use crate::process::ProcessLocal;
 use crate::session::{Session, convert_seconds};
 use crate::subscription::convert_records;
 
-type PositionRow = (u64, u32);
+pub(crate) type PositionRow = (u64, u32, u32);
 
-fn convert_position(Position { op, index }: Position) -> PositionRow {
-    (op.0, index)
+pub(crate) fn convert_position(Position { op, index, timeline }: Position) -> PositionRow {
+    (op.0, index, timeline.0)
 }
 
-fn convert_row((op, index): PositionRow) -> Position {
-    Position { op: OpNumber(op), index }
+pub(crate) fn convert_row((op, index, timeline): PositionRow) -> Position {
+    Position { op: OpNumber(op), index, timeline: TimelineId(timeline) }
 }
 
 fn start_append(

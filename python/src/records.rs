@@ -107,6 +107,7 @@ impl RecordTypes {
             self.create_record(py, &self.transfer, fields)?,
             item.result.and_then(find_member),
             self.create_record(py, &self.amounts, amounts)?,
+            item.timeline.0,
         );
         self.create_record(py, &self.exported_transfer, fields)
     }

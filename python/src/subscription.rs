@@ -1,4 +1,4 @@
-//! Streams of committed items. A batch is a list of tuples that begin with the op, the index and the timestamp.
+//! Streams of committed items. A batch is a list of tuples that begin with the op and the index, and end with the timeline.
 
 use std::sync::Arc;
 
@@ -6,23 +6,21 @@ use fernhollow::TransferExport;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use tokio::sync::Mutex;
-use vsrlog::{OpNumber, Position, Record, ReplicaId};
+use vsrlog::{Position, Record, ReplicaId};
 
 use crate::ledger::get_reader;
+use crate::log::{PositionRow, convert_position, convert_row};
 use crate::operation::Operation;
 use crate::process::ProcessLocal;
 use crate::records::{RecordTypes, convert_items};
 use crate::session::Session;
-
-/// An op, an index, and the timestamp of the item there if that is consumed.
-type Start = (u64, u32, Option<u64>);
 
 #[pyclass(frozen, module = "vsrlog._native")]
 pub(crate) struct Subscription(ProcessLocal<Methods>);
 
 struct Methods {
     fetch_batch: Box<dyn Fn(u64) -> Operation + Send + Sync>,
-    find_awaited_op: Box<dyn Fn() -> Option<OpNumber> + Send + Sync>,
+    find_position: Box<dyn Fn() -> Option<Position> + Send + Sync>,
 }
 
 struct Source<S, T> {
@@ -36,16 +34,16 @@ struct Source<S, T> {
 impl Subscription {
     fn new<S: Send + 'static, T: Send + Sync + 'static>(
         stream: S,
-        get_next_op: fn(&S) -> OpNumber,
+        get_position: fn(&S) -> Position,
         fetch_batch: impl Fn(Arc<Mutex<Source<S, T>>>, u64) -> Operation + Send + Sync + 'static,
     ) -> Self {
         let source = Arc::new(Mutex::new(Source { stream, batch_count: 0, last_batch: None }));
         let fetched_source = Arc::clone(&source);
         Self(ProcessLocal::new(Methods {
             fetch_batch: Box::new(move |index| fetch_batch(Arc::clone(&fetched_source), index)),
-            find_awaited_op: Box::new(move || {
+            find_position: Box::new(move || {
                 let source = source.try_lock().ok()?;
-                source.last_batch.is_none().then(|| get_next_op(&source.stream))
+                source.last_batch.is_none().then(|| get_position(&source.stream))
             }),
         }))
     }
@@ -58,9 +56,9 @@ impl Subscription {
         Ok((self.0.get_value()?.fetch_batch)(batch_index))
     }
 
-    /// Returns the op that the stream has reached, unless the last fetch has ended with a batch.
-    fn find_awaited_op(&self) -> PyResult<Option<u64>> {
-        Ok((self.0.get_value()?.find_awaited_op)().map(|op| op.0))
+    /// Returns the position that the stream has reached, unless the last fetch has ended with a batch.
+    fn find_position(&self) -> PyResult<Option<PositionRow>> {
+        Ok((self.0.get_value()?.find_position)().map(convert_position))
     }
 }
 
@@ -84,24 +82,20 @@ pub(crate) fn subscribe_to_records(
     session: &Session,
     is_plain_log: bool,
     replica: Option<u8>,
-    start: Start,
+    start: PositionRow,
 ) -> PyResult<Subscription> {
-    let (op, index, consumed_timestamp_ns) = start;
-    let (clients, position) = (session.get_clients()?, Position { op: OpNumber(op), index });
+    let (clients, position) = (session.get_clients()?, convert_row(start));
     let mut subscription = if is_plain_log {
         clients.log.subscribe(position)
     } else {
         clients.client.subscribe(position)
     };
-    if let Some(timestamp_ns) = consumed_timestamp_ns {
-        subscription = subscription.skip_consumed_record(vsrlog::Timestamp(timestamp_ns));
-    }
     if let Some(replica) = replica {
         subscription = subscription.with_replica(ReplicaId(replica));
     }
     Ok(Subscription::new(
         subscription,
-        |subscription| subscription.get_position().op,
+        vsrlog::Subscription::get_position,
         |source, batch_index| {
             let future = fetch_from(source, batch_index, vsrlog::Subscription::next_batch);
             Operation::new(future, |records, py| convert_records(&records, py))
@@ -112,31 +106,31 @@ pub(crate) fn subscribe_to_records(
 pub(crate) fn convert_records(
     records: &[Record],
     py: Python<'_>,
-) -> Vec<(u64, u32, u64, Py<PyBytes>)> {
+) -> Vec<(u64, u32, u64, Py<PyBytes>, u32)> {
     let convert_record = |Record { position, timestamp, body, .. }: &Record| {
-        (position.op.0, position.index, timestamp.0, PyBytes::new(py, body).unbind())
+        (
+            position.op.0,
+            position.index,
+            timestamp.0,
+            PyBytes::new(py, body).unbind(),
+            position.timeline.0,
+        )
     };
     records.iter().map(convert_record).collect::<Vec<_>>()
 }
 
-/// With `as_buffers`, a batch has one row: the position and the timestamp of its last transfer, and all of them as bytes.
+/// With `as_buffers`, a batch has one row: all transfers as bytes, within the position of the last.
 #[pyfunction]
 pub(crate) fn subscribe_to_transfers(
     session: &Session,
     replica: Option<u8>,
     allow_incomplete: bool,
     as_buffers: bool,
-    start: Start,
+    start: PositionRow,
 ) -> PyResult<Subscription> {
-    let (op, index, consumed_timestamp_ns) = start;
-    let export =
-        get_reader(session, replica)?.export_transfers(Position { op: OpNumber(op), index });
+    let export = get_reader(session, replica)?.export_transfers(convert_row(start));
     let export = if allow_incomplete { export.allow_incomplete() } else { export };
-    let export = match consumed_timestamp_ns.map(vsrlog::Timestamp) {
-        Some(timestamp) => export.skip_consumed_transfer(timestamp),
-        None => export,
-    };
-    Ok(Subscription::new(export, TransferExport::get_next_op, move |source, batch_index| {
+    Ok(Subscription::new(export, TransferExport::get_position, move |source, batch_index| {
         let future = fetch_from(source, batch_index, TransferExport::next_batch);
         if !as_buffers {
             return Operation::with_fallible_conversion(future, |transfers, py| {
@@ -146,9 +140,8 @@ pub(crate) fn subscribe_to_transfers(
         Operation::new(future, |transfers, py| {
             let records: Vec<_> = transfers.iter().map(|transfer| transfer.to_bytes()).collect();
             let last = transfers[transfers.len() - 1];
-            let timestamp_ns = (!last.lost_fields.timestamp).then_some(last.timestamp_ns);
             let bytes = PyBytes::new(py, records.as_flattened()).unbind();
-            vec![(last.op.0, last.item_index, timestamp_ns, bytes)]
+            vec![(last.op.0, last.item_index, bytes, last.timeline.0)]
         })
     }))
 }

@@ -121,7 +121,7 @@ def test_export_has_each_transfer_with_its_result_and_resumes_inside_an_op(ledge
     reply = ledger.create_transfers(transfers[:2])
     export = ledger.export_transfers(1)
     decision = (TransferResult.OK, Amounts(posted=5, held=0, released=0))
-    assert next(export) == (reply.op, 0, reply.timestamp_ns, transfers[0], *decision)
+    assert next(export)[:-1] == (reply.op, 0, reply.timestamp_ns, transfers[0], *decision)
     item = next(ledger.export_transfers(export.position))
     assert item == next(export)
     assert (item.transfer.amount, item.result) == (6, TransferResult.EXCEEDS_CREDITS)
@@ -198,7 +198,7 @@ def test_buffers_and_objects_have_the_same_layout(ledger):
     optional_fields, amounts = [0] * 7, (12, 0, 0)
     states = np.frombuffer(data, TRANSFER_STATE_DTYPE).tolist()
     assert states == [(*expected, *optional_fields, *amounts)]
-    assert next(ledger.export_buffers(reply.op)) == (reply.op, 0, data)
+    assert next(ledger.export_buffers(reply.op))[:-1] == (reply.op, 0, data)
 
 
 def test_strided_unaligned_and_plain_buffers_work(ledger):

@@ -9,7 +9,7 @@ from unittest import mock
 
 import pytest
 
-from vsrlog import Client, RolledBackError
+from vsrlog import Client, Position, PositionMismatchError, RolledBackError
 
 
 @contextmanager
@@ -44,7 +44,7 @@ def test_subscriptions_and_tail_fail_instead_of_skipping_records(log_cluster, lo
             run_command(log_cluster, "append", "new")
 
         def resume_after(record):
-            return log.subscribe(record.position, consumed_timestamp_ns=record.timestamp_ns)
+            return log.subscribe(record.position.to_next())
 
         assert next(resume_after(kept)).body == b"new"
         for subscription in [records, requests, resume_after(lost)] * 2:
@@ -52,8 +52,7 @@ def test_subscriptions_and_tail_fail_instead_of_skipping_records(log_cluster, lo
                 next(subscription)
 
     def resume_tail(record):
-        options = [f"--from={record['op']}.{record['index']}", f"--consumed-time={record['time']}"]
-        return run_command(log_cluster, "tail", *options, check=False)
+        return run_command(log_cluster, "tail", "--after", record["position"], check=False)
 
     after_kept, after_lost = (resume_tail(json.loads(line)) for line in lines)
     assert (after_kept.returncode, after_kept.stdout) == (0, "new\n" * 5)
@@ -95,11 +94,10 @@ def test_resumed_export_and_statement_fail_after_a_rollback(ledger_cluster, ledg
         lost_cursors = get_cursors()
 
     def resume_export(item, export=ledger.export_transfers):
-        return export((item.op, item.item_index), consumed_timestamp_ns=item.timestamp_ns)
+        return export(Position.parse_text(str(item.position)).to_next())
 
     def resume_command(item):
-        options = [f"--from-op={item.op}", f"--consumed-time={item.timestamp_ns}"]
-        return run_command(ledger_cluster, "export", *options, check=False)
+        return run_command(ledger_cluster, "export", f"--after={item.position}", check=False)
 
     # The log first ends before the lost op, and then after it.
     for new_count in (0, 5):
@@ -135,3 +133,21 @@ def test_subscription_that_lost_a_batch_to_an_exception_detects_a_rollback(log_c
     assert next(subscription).body == b"interrupted"
     with pytest.raises(RolledBackError):
         next(subscription)
+
+
+def test_iterator_position_and_conditional_append_detect_a_rollback(log_cluster, log):
+    with roll_back_afterwards(log_cluster):
+        run_command(log_cluster, "append", "lost")
+        subscription = log.subscribe(1)
+        lost = next(subscription).position
+    run_command(log_cluster, "append", "new")
+
+    with pytest.raises(RolledBackError):
+        next(log.subscribe(Position(*json.loads(json.dumps(subscription.position)))))
+    last = log.find_last_position()
+    with pytest.raises(PositionMismatchError):
+        log.append_after(last._replace(timeline=lost.timeline), [b"stale"])
+    # A position that an earlier release has stored has no timeline.
+    assert last == (last.op, last.item_index)
+    assert next(log.subscribe((last.op, last.item_index))).body == b"new"
+    log.append_after((last.op, last.item_index), [b"next"])

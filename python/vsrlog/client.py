@@ -46,11 +46,10 @@ class AsyncClient(AsyncSession):
         start: int | Position,
         *,
         replica: int | None = None,
-        consumed_timestamp_ns: int | None = None,
     ) -> AsyncSubscription[Record]:
         """Return the committed requests of all clients from the op or position `start` on."""
         subscribe = functools.partial(_native.subscribe_to_records, self._session, False, replica)
-        return AsyncSubscription(subscribe, start, consumed_timestamp_ns, Record._make, self._owner)
+        return AsyncSubscription(subscribe, start, Record._make, self._owner)
 
 
 class Client(Session[AsyncClient]):
@@ -66,11 +65,6 @@ class Client(Session[AsyncClient]):
         start: int | Position,
         *,
         replica: int | None = None,
-        consumed_timestamp_ns: int | None = None,
     ) -> Subscription[Record]:
         """Return the committed requests of all clients from the op or position `start` on."""
-        return Subscription(
-            self.nonblocking.subscribe(
-                start, replica=replica, consumed_timestamp_ns=consumed_timestamp_ns
-            )
-        )
+        return Subscription(self.nonblocking.subscribe(start, replica=replica))

@@ -14,6 +14,7 @@ from .subscription import (
     Record,
     Subscription,
     convert_optional_position,
+    convert_start,
 )
 from .writer import AsyncLogWriter, LogWriter
 
@@ -56,6 +57,7 @@ class AsyncLogClient(AsyncSession):
     ) -> Call[Position]:
         """Append as `append_batch` does, but only if the last record is at `expected_last`."""
         bodies = list(map(copy_bytes, records))
+        expected_last = None if expected_last is None else convert_start(expected_last)
         operation = _native.append_after(self._session, expected_last, bodies)
         return self._create_call(operation, Position._make)
 
@@ -66,8 +68,7 @@ class AsyncLogClient(AsyncSession):
 
     def read_records(self, start: int | Position, max_count: int) -> Call[list[Record]]:
         """Return the first `max_count` records from `start` on, or fewer at the end of the log."""
-        position = start if isinstance(start, tuple) else Position(start)
-        operation = _native.read_records(self._session, position, max_count)
+        operation = _native.read_records(self._session, convert_start(start), max_count)
         return self._create_call(operation, lambda rows: list(map(Record._make, rows)))
 
     def find_last_position(self) -> Call[Position | None]:
@@ -77,7 +78,7 @@ class AsyncLogClient(AsyncSession):
 
     def store_offset(self, consumer: str, position: Position) -> Call[None]:
         """Store `position` as the one at which `consumer` continues."""
-        operation = _native.store_offset(self._session, consumer, position)
+        operation = _native.store_offset(self._session, consumer, convert_start(position))
         return self._create_call(operation, return_none)
 
     def delete_offset(self, consumer: str) -> Call[None]:
@@ -101,11 +102,10 @@ class AsyncLogClient(AsyncSession):
         start: int | Position,
         *,
         replica: int | None = None,
-        consumed_timestamp_ns: int | None = None,
     ) -> AsyncSubscription[Record]:
         """Return the records from the op or position `start` on, from `replica` or from any."""
         subscribe = functools.partial(_native.subscribe_to_records, self._session, True, replica)
-        return AsyncSubscription(subscribe, start, consumed_timestamp_ns, Record._make, self._owner)
+        return AsyncSubscription(subscribe, start, Record._make, self._owner)
 
     def get_bounds(self) -> Call[LogBounds]:
         """Return what the log holds, including every append that completed before this call."""
@@ -156,11 +156,6 @@ class LogClient(Session[AsyncLogClient]):
         start: int | Position,
         *,
         replica: int | None = None,
-        consumed_timestamp_ns: int | None = None,
     ) -> Subscription[Record]:
         """Return the records from the op or position `start` on, from `replica` or from any."""
-        return Subscription(
-            self.nonblocking.subscribe(
-                start, replica=replica, consumed_timestamp_ns=consumed_timestamp_ns
-            )
-        )
+        return Subscription(self.nonblocking.subscribe(start, replica=replica))

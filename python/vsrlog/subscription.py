@@ -9,6 +9,8 @@ None of these may come between the removal of an item from the buffer and its re
 """
 
 import asyncio
+import operator
+import re
 from collections import deque
 from collections.abc import Callable
 from typing import Any, Generic, NamedTuple, Self, TypeVar
@@ -16,17 +18,65 @@ from typing import Any, Generic, NamedTuple, Self, TypeVar
 from . import _native
 from .call import Call, Fetch
 
+_POSITION_PATTERN = re.compile(r"([0-9]+)(?:\.([0-9]+))?(?:@([0-9a-fA-F]{8}))?")
+_MAX_INDEX = 2**32 - 1
+
+
+def _compare_with(compare: Callable[[Any, Any], bool]) -> Callable[[Any, object], bool]:
+    """Return a comparison method that ignores the timelines."""
+
+    def compare_positions(position: tuple[int, ...], other: object) -> bool:
+        return compare(position[:2], other[:2] if isinstance(other, Position) else other)
+
+    return compare_positions
+
 
 class Position(NamedTuple):
-    """The position of a record. Positions increase along the log, but are not consecutive."""
+    """The position of a record. Positions increase along the log, but are not consecutive.
+
+    Store all three fields, or `str(position)`. If the cluster no longer has the history that led
+    to it, a subscription then fails instead of skipping items. Comparisons ignore the timeline.
+    """
 
     op: int
     """The op that holds the record."""
     item_index: int = 0
     """The index among the records of that op."""
+    timeline: int = 0
+    """Identifies the history before this position. With 0, it is valid in any history."""
+
+    def to_next(self) -> "Position":
+        """Return the position from which a subscription continues after the item at this one."""
+        return Position(self.op, min(self.item_index + 1, _MAX_INDEX), self.timeline)
+
+    def to_next_op(self) -> "Position":
+        """Return the position after all items of this one's op."""
+        return Position(self.op + 1, 0, self.timeline)
+
+    @classmethod
+    def parse_text(cls, text: str) -> "Position":
+        """Read the result of `str`, or a position that a command has printed."""
+        if not (match := _POSITION_PATTERN.fullmatch(text)):
+            raise ValueError(f"text is {text!r}, expected OP, OP.INDEX or OP.INDEX@TIMELINE")
+        return cls(int(match[1]), int(match[2] or 0), int(match[3] or "0", 16))
+
+    def __str__(self) -> str:
+        return f"{self.op}.{self.item_index}" + (f"@{self.timeline:08x}" if self.timeline else "")
+
+    def __hash__(self) -> int:
+        return hash(self[:2])
 
 
-def convert_optional_position(row: tuple[int, int] | None) -> Position | None:
+for _name in ("eq", "ne", "lt", "le", "gt", "ge"):
+    setattr(Position, f"__{_name}__", _compare_with(getattr(operator, _name)))
+
+
+def convert_start(start: int | tuple[int, ...]) -> Position:
+    """Convert an op, or the fields of a position."""
+    return Position(*start) if isinstance(start, tuple) else Position(start)
+
+
+def convert_optional_position(row: tuple[int, int, int] | None) -> Position | None:
     """Convert a position that the native module has returned."""
     return None if row is None else Position(*row)
 
@@ -39,18 +89,16 @@ class Record(NamedTuple):
     timestamp_ns: int
     """The time at which the primary ordered the op, in Unix nanoseconds."""
     body: bytes
+    timeline: int = 0
 
     @property
     def position(self) -> Position:
-        """`op` and `item_index`."""
-        return Position(self.op, self.item_index)
+        """`op`, `item_index` and `timeline`."""
+        return Position(self.op, self.item_index, self.timeline)
 
 
-# The first two fields of an item are its position.
+# The first two fields of an item and its last one are its position.
 T = TypeVar("T", bound=tuple[Any, ...])
-
-# A position, and the timestamp of the item there if that is consumed.
-_NativeStart = tuple[int, int, int | None]
 
 
 class AsyncSubscription(Generic[T]):
@@ -58,20 +106,16 @@ class AsyncSubscription(Generic[T]):
 
     def __init__(
         self,
-        subscribe: Callable[[_NativeStart], _native.Subscription],
+        subscribe: Callable[[Position], _native.Subscription],
         start: int | Position,
-        consumed_timestamp_ns: int | None,
         convert_row: Callable[[Any], T],
         owner: object,
-        *,
-        is_export: bool = False,
     ) -> None:
-        op, index = start if isinstance(start, tuple) else (start, 0)
-        self._position = (op, index if consumed_timestamp_ns is None else index + 1)
-        self._is_export = is_export
+        position = convert_start(start)
+        self._position: tuple[int, int, int] = position
         self._convert_row = convert_row
         self._owner = owner
-        self._source: _native.Subscription = subscribe((op, index, consumed_timestamp_ns))
+        self._source: _native.Subscription = subscribe(position)
         self._operation: _native.Operation | None = None
         self._batch_count = 0
         self._buffer: deque[T] = deque()
@@ -106,9 +150,7 @@ class AsyncSubscription(Generic[T]):
         if self._operation is not None:
             # An exception may have left it incomplete, and then it blocks the source.
             self._operation.cancel_future()
-            # An export's position passes no op without transfers, which a restore may discard.
-            if not self._is_export and (op := self._source.find_awaited_op()) is not None:
-                self._position = max(self._position, (op, 0))
+            self._position = self._source.find_position() or self._position
         self._operation = self._source.fetch_batch(self._batch_count)
         return Fetch(self._operation, self._store_rows, self._owner)
 
@@ -120,13 +162,15 @@ class AsyncSubscription(Generic[T]):
         item = self._buffer[0]
         # A batch ends with the last item of an op.
         is_last_of_op = len(self._buffer) == 1 or self._buffer[1][0] != item[0]
-        self._position = (item[0] + 1, 0) if is_last_of_op else (item[0], item[1] + 1)
+        self._position = (
+            (item[0] + 1, 0, item[-1]) if is_last_of_op else (item[0], item[1] + 1, item[-1])
+        )
         del self._buffer[0]
         return item
 
     def _take_buffer(self) -> list[T]:
         items, self._buffer = list(self._buffer), deque()
-        self._position = (items[-1][0] + 1, 0)
+        self._position = (items[-1][0] + 1, 0, items[-1][-1])
         return items
 
 

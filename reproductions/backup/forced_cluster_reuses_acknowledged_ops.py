@@ -96,7 +96,9 @@ def test():
         cluster.run_command(*arguments, "--accept-loss-after-op", match[1], echo=True)
     forced.start_replicas(range(3))
     conflicts = []
-    for position, record in acknowledged.items():
+    for text, record in acknowledged.items():
+        # The op alone must not get a second meaning.
+        position = text.partition("@")[0]
         lines, error = forced.read_records("--from", position, "--json")
         first = json.loads(lines[0]) if lines else {}
         print(f"{position} was acknowledged as {record}; tail --from {position}: {first or error}")

@@ -1,7 +1,6 @@
 """All disks return to snapshots, and a consumer resumes after the last item that it has read.
 
-export: `fernhollow export --from-op`, which takes no timestamp.
-tail: `vsrlog tail --from` with the next position, as `Position::to_next` gives it.
+It passes the `position` of that item to `fernhollow export --after` or `vsrlog tail --after`.
 The consumer must get every later item or an error. CONTROL=1 leaves out the rollback.
 """
 
@@ -41,12 +40,7 @@ def check_consumer(case):
         shutil.move(join_path("snapshot"), cluster.directory)
     cluster.start_replicas(range(3)).wait_until_ready()
     write_items(range(100, 110))
-    start = (
-        ("--from-op", int(last_item["op"]) + 1)
-        if is_ledger
-        else ("--from", f"{last_item['op']}.{last_item['index'] + 1}")
-    )
-    result = cluster.run_command(case, "--json", *start, check=False)
+    result = cluster.run_command(case, "--json", "--after", last_item["position"], check=False)
     cluster.delete_files()
     numbers = [
         int(json.loads(line)["amount" if is_ledger else "text"])

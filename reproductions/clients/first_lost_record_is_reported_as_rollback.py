@@ -23,9 +23,7 @@ def find_fault():
         cluster.start_all()
         with vsrlog.LogClient.connect(cluster.config_path) as client:
             client.append(b"after the restore")
-            subscription = client.subscribe(
-                record.position, consumed_timestamp_ns=record.timestamp_ns
-            )
+            subscription = client.subscribe(record.position.to_next())
             try:
                 return f"the subscription returned {subscription.next_batch()}"
             except vsrlog.LostHistoryError as error:

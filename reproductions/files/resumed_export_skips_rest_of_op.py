@@ -70,10 +70,7 @@ def main():
     if not transfers:
         report_setup_error("the first export has written no line")
     last = transfers[-1]
-    position = f"{last['op']}.{last['item_index']}"
-    output = ledger.run_checked(
-        "export", "--from-op", position, "--consumed-time", last["timestamp_ns"]
-    )
+    output = ledger.run_checked("export", "--after", last["position"])
     transfers += map(json.loads, output.splitlines())
     ids = {transfer["id"] for transfer in transfers}
     if (len(ids), len(transfers)) != (TRANSFER_COUNT, TRANSFER_COUNT):

@@ -34,7 +34,8 @@ def main():
 
     def check_export(part, timestamp_ns, expected_row):
         export = cluster.run_command("export", "--from-time", timestamp_ns)
-        if [json.loads(line) for line in export.stdout.splitlines()] != [expected_row]:
+        rows = [json.loads(line) | {"position": None} for line in export.stdout.splitlines()]
+        if rows != [expected_row | {"position": None}]:
             failures.append(
                 f"part {part}: the export of the kept op {expected_row['op']} fails: {export.stderr.strip()}"
             )

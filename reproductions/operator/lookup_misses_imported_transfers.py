@@ -54,6 +54,7 @@ def run_scenario(work_directory):
     differences = []
     for line in lines:
         transfer = json.loads(line)
+        del transfer["position"]
         lookup = cluster.run_command("lookup-transfer", transfer["id"])
         retry = cluster.run_command(
             "transfer",
@@ -66,7 +67,7 @@ def run_scenario(work_directory):
             "--id",
             transfer["id"],
         )
-        if lookup.stdout.strip() != line or retry.returncode != 0:
+        if lookup.returncode != 0 or json.loads(lookup.stdout) != transfer or retry.returncode != 0:
             differences.append(
                 f"export: {line}\nlookup: {lookup.stdout}{lookup.stderr}retry: {retry.stdout}{retry.stderr}"
             )

@@ -39,9 +39,7 @@ async def check_behavior():
     await create_transfers(ledger, 1)
     await ledger.delete_history(op if IS_CONTROL else op + 1)
     subprocess.run(["sh", "-ec", LINK_SCRIPT], check=True)
-    export = ledger.export_transfers(
-        vsrlog.Position(op, consumed.item_index), consumed_timestamp_ns=consumed.timestamp_ns
-    )
+    export = ledger.export_transfers(consumed.position.to_next())
     deadline = time.monotonic() + 30
     while time.monotonic() < deadline:
         with contextlib.suppress(TimeoutError):

@@ -1,7 +1,7 @@
 """An export that resumes after its last transfer, as the manual describes, must continue if only consumed transfers are deleted.
 
 The consumer reads the only transfer of an op, and an operator deletes the history up to and including that op. A subscription to
-the plain log continues in this case, and so does `export --consumed-time`. CONTROL=1 keeps that op.
+the plain log continues in this case, and so does `export --after`. CONTROL=1 keeps that op.
 """
 
 from log_cluster import FERNHOLLOW, IS_CONTROL, Cluster, run_reproduction
@@ -18,10 +18,7 @@ def check_behavior():
         consumed = next(ledger.export_transfers(1))
         next_op = ledger.create_transfers([Transfer(generate_transfer_id(), 1, 2, 1, 1)]).op
         ledger.delete_history(consumed.op if IS_CONTROL else consumed.op + 1)
-        export = ledger.export_transfers(
-            vsrlog.Position(consumed.op, consumed.item_index),
-            consumed_timestamp_ns=consumed.timestamp_ns,
-        )
+        export = ledger.export_transfers(consumed.position.to_next())
         try:
             op = next(export).op
         except vsrlog.TrimmedError as error:

@@ -18,10 +18,7 @@ def check_behavior():
         consumed = next(ledger.export_transfers(1))
         next_op = ledger.create_transfers([Transfer(generate_transfer_id(), 1, 2, 1, 1)]).op
         ledger.delete_history(consumed.op + 1)
-        export = ledger.export_transfers(
-            vsrlog.Position(consumed.op, consumed.item_index),
-            consumed_timestamp_ns=consumed.timestamp_ns,
-        )
+        export = ledger.export_transfers(consumed.position.to_next())
         try:
             op = next(export).op
         except vsrlog.TrimmedError as error:

@@ -81,10 +81,13 @@ final class LedgerTest {
         }
         BatchReply<TransferOutcome> firstReply = calls.get(0).join();
         Position firstPosition = new Position(firstReply.op(), firstReply.firstItemIndex());
-        try (var export = ledger.exportTransfersAfter(firstPosition, firstReply.timestampNs())) {
-            assertEqual(export.nextBatch().get(0).transfer(), submitted.get(1));
+        TransferState second;
+        try (var export = ledger.exportTransfers(firstPosition.toNext())) {
+            second = export.nextBatch().get(0);
+            assertEqual(second.transfer(), submitted.get(1));
         }
-        try (var export = ledger.exportTransfersAfter(firstPosition, 1)) {
+        Position lost = new Position(firstPosition.op(), 1, second.position().timeline() + 1);
+        try (var export = ledger.exportTransfers(lost)) {
             assertRefusal(ErrorKind.ROLLED_BACK, () -> export.nextBatch());
         }
         assertEqual(submitTransfer(submitted.get(0)).result(), TransferResult.EXISTS);

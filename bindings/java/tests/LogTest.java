@@ -69,8 +69,11 @@ final class LogTest {
         log.appendAfter(position, List.of(EMPTY, new byte[] {2, 3})).join();
         List<LogRecord> records = log.readRecords(position, 10).join();
         assertEqual(records.stream().map(record -> new String(record.body(), UTF_8)).toList(), List.of("\1", "", "\2\3"));
-        assertEqual(log.subscribeAfter(position, records.get(0).timestampNs()).nextBatch(), records.subList(1, 3));
-        assertRefusal(ErrorKind.ROLLED_BACK, () -> log.subscribeAfter(position, 1).nextBatch());
+        assertEqual(log.subscribe(Position.parseText(position.toString()).toNext()).nextBatch(), records.subList(1, 3));
+        assertEqual(Position.parseText(position.toString()).timeline(), records.get(0).position().timeline());
+        assertEqual(log.subscribe(new Position(position.op() + 1, 0)).nextBatch(), records.subList(1, 3));
+        Position lost = new Position(position.op(), position.index(), position.timeline() + 1);
+        assertRefusal(ErrorKind.ROLLED_BACK, () -> log.subscribe(lost.toNextOp()).nextBatch());
     }
 
     private static void testOffsetsAndTrim(LogClient log) {

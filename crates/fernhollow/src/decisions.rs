@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use serde::ser::SerializeStruct;
 use serde::{Serialize, Serializer};
-use vsrlog::OpNumber;
+use vsrlog::{OpNumber, Position, TimelineId};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::records::{Amounts, OptionalWords, Transfer};
@@ -34,8 +34,9 @@ impl LostFields {
 
 /// A transfer that the ledger has decided. It serializes as one flat object, with the result by name, and null for each
 /// lost field. The ids, the timestamp and each amount above [`Self::MAX_NUMERIC_AMOUNT`] are decimal strings. The
-/// optional fields and the amounts follow only if it is not [plain](Self::is_plain).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// optional fields and the amounts follow only if it is not [plain](Self::is_plain), and the position only if it
+/// has a timeline.
+#[derive(Clone, Copy, Debug)]
 #[non_exhaustive]
 pub struct ExportedTransfer {
     /// The op that decided it.
@@ -52,7 +53,30 @@ pub struct ExportedTransfer {
     pub lost_fields: LostFields,
     /// What it has added to the totals of its accounts.
     pub amounts: Amounts,
+    /// The timeline of `op`, if an export has returned the transfer. Comparisons ignore it.
+    pub timeline: TimelineId,
 }
+
+impl PartialEq for ExportedTransfer {
+    fn eq(&self, other: &Self) -> bool {
+        let get_fields = |exported: &Self| {
+            let Self {
+                op,
+                item_index,
+                timestamp_ns,
+                transfer,
+                result,
+                lost_fields,
+                amounts,
+                timeline: _,
+            } = *exported;
+            (op, item_index, timestamp_ns, transfer, result, lost_fields, amounts)
+        };
+        get_fields(self) == get_fields(other)
+    }
+}
+
+impl Eq for ExportedTransfer {}
 
 #[inline(always)]
 fn compute_plain_amounts(transfer: &Transfer, result: Option<TransferResult>) -> Amounts {
@@ -74,7 +98,16 @@ impl ExportedTransfer {
     ) -> Self {
         let (lost_fields, amounts) =
             (LostFields::default(), compute_plain_amounts(&transfer, result));
-        Self { op, item_index, timestamp_ns, transfer, result, lost_fields, amounts }
+        Self {
+            op,
+            item_index,
+            timestamp_ns,
+            transfer,
+            result,
+            lost_fields,
+            amounts,
+            timeline: TimelineId::NONE,
+        }
     }
 
     /// Returns whether it has no optional field, and has either failed or posted its amount without a hold.
@@ -102,8 +135,9 @@ impl ExportedTransfer {
         })
     }
 
-    pub(crate) fn get_position(&self) -> (OpNumber, u32) {
-        (self.op, self.item_index)
+    /// Returns its position. An export continues after it from [`Position::to_next`].
+    pub fn get_position(&self) -> Position {
+        Position { op: self.op, index: self.item_index, timeline: self.timeline }
     }
 
     pub(crate) fn get_result_code(&self) -> u8 {
@@ -140,10 +174,11 @@ impl Serialize for ExportedTransfer {
             }
         }
 
-        let Self { op, item_index, timestamp_ns, transfer, result, lost_fields, amounts } = self;
+        let Self { op, item_index, timestamp_ns, transfer, result, lost_fields, amounts, timeline } =
+            self;
         let accounts = (!lost_fields.accounts).then_some(transfer);
-        let mut object = serializer
-            .serialize_struct("ExportedTransfer", if self.is_plain() { 11 } else { 19 })?;
+        let field_count = if self.is_plain() { 11 } else { 19 } + usize::from(!timeline.is_none());
+        let mut object = serializer.serialize_struct("ExportedTransfer", field_count)?;
         object.serialize_field("op", &op.0)?;
         object.serialize_field("item_index", item_index)?;
         object.serialize_field(
@@ -173,6 +208,9 @@ impl Serialize for ExportedTransfer {
             object.serialize_field("posted_amount", &Amount(amounts.posted))?;
             object.serialize_field("held_amount", &Amount(amounts.held))?;
             object.serialize_field("released_amount", &Amount(amounts.released))?;
+        }
+        if !timeline.is_none() {
+            object.serialize_field("position", &Text(self.get_position()))?;
         }
         object.end()
     }
@@ -236,6 +274,7 @@ impl From<ExportedTransfer> for TransferState {
             result,
             lost_fields,
             amounts,
+            ..
         } = exported;
         result.map_or(Self::Deleted, |result| Self::Found {
             op,
@@ -266,6 +305,7 @@ impl TransferState {
             result,
             lost_fields,
             amounts,
+            timeline: TimelineId::NONE,
         })
     }
 

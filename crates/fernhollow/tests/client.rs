@@ -234,6 +234,7 @@ async fn export_yields_each_decision_once_across_a_restart_of_the_primary() {
         "op": second.op.0, "item_index": 2, "timestamp_ns": second.time.timestamp_ns.to_string(),
         "id": later.id.to_string(), "debit_account_id": "1", "credit_account_id": "2",
         "amount": 20, "ledger": 0, "code": 0, "flags": 0, "result": "ok",
+        "position": format!("{}.2@{}", second.op, exported[2].timeline),
     });
     assert_eq!(serde_json::to_value(exported[2]).unwrap(), expected_json);
 }
@@ -345,8 +346,7 @@ async fn long_history_is_exported_and_summed_across_checkpoints_and_a_trimmed_lo
         }
         let middle = exported[exported.len() / 3];
         assert_eq!(reader.find_op_at_time(middle.timestamp_ns).await.unwrap(), middle.op);
-        let mut export =
-            reader.export_transfers(Position { op: middle.op, index: middle.item_index });
+        let mut export = reader.export_transfers(Position::new(middle.op, middle.item_index));
         let rest_of_op = export.next_batch_until(middle.op).await.unwrap().unwrap();
         assert_eq!((rest_of_op[0], rest_of_op[rest_of_op.len() - 1].op), (middle, middle.op));
         assert_eq!(export.next_batch_until(middle.op).await.unwrap(), None);

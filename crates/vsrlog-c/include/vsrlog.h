@@ -106,7 +106,7 @@ enum VsrlogErrorKind
    */
   VsrlogErrorKind_Trimmed = 8,
   /**
-   * The log differs from what was consumed, from the position of the error on, because all disks were rolled back.
+   * The position of the error is of another history, as after a rollback of all disks.
    */
   VsrlogErrorKind_RolledBack = 9,
   /**
@@ -258,8 +258,7 @@ enum VsrlogOperation
    */
   VsrlogOperation_ReadRecords = 37,
   /**
-   * Creates the handle of a subscription from `position`, which is usable at once. Unless `timestamp_ns` is 0, it
-   * skips the record at `position`, and checks that it has that time.
+   * Creates the handle of a subscription from `position`, which is usable at once.
    */
   VsrlogOperation_Subscribe = 38,
   /**
@@ -323,8 +322,7 @@ enum VsrlogOperation
    */
   VsrlogOperation_FindOpAtTime = 73,
   /**
-   * Creates the handle of an export from `position` with `flags`, which is usable at once. Unless `timestamp_ns`
-   * is 0, it skips the transfer at `position`, and checks that it has that time.
+   * Creates the handle of an export from `position` with `flags`, which is usable at once.
    */
   VsrlogOperation_ExportTransfers = 74,
   /**
@@ -367,9 +365,9 @@ typedef struct VsrlogPosition {
    */
   uint32_t index;
   /**
-   * Zero.
+   * Identifies the history before the position, or 0 for any history. Store it with the other fields.
    */
-  uint8_t reserved[4];
+  uint32_t timeline;
 } VsrlogPosition;
 
 /**

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fernhollow::{BatchReply, ExportedTransfer};
-use vsrlog_client::{Position, Timestamp};
+use vsrlog_client::Position;
 use zerocopy::{Immutable, IntoBytes, transmute};
 
 use crate::message::{Output, PendingCall, Request, complete_call, convert_call};
@@ -15,7 +15,7 @@ use crate::types::log;
 type CallResult = Result<PendingCall, Output>;
 
 fn convert_reply<T>(reply: &BatchReply<T>, items: &[impl IntoBytes + Immutable]) -> Output {
-    let position = Position { op: reply.op, index: reply.first_item_index };
+    let position = Position::new(reply.op, reply.first_item_index);
     let mut output = Output::from_items(items).with_position(position);
     // A past balance has the `time` of a later write if an earlier release stored none for its op.
     if reply.time.write_op <= reply.op.0 {
@@ -35,7 +35,7 @@ fn convert_lookup<T: Copy + Default + IntoBytes + Immutable>(
 pub(crate) fn convert_transfer(item: ExportedTransfer) -> TransferState {
     TransferState {
         transfer: transmute!(item.transfer),
-        position: Position { op: item.op, index: item.item_index }.into(),
+        position: item.get_position().into(),
         timestamp_ns: item.timestamp_ns,
         amounts: transmute!(item.amounts),
         presence: Presence::Found,
@@ -144,13 +144,9 @@ pub(crate) fn find_op_at_time(session: &Arc<Session>, request: Request<'_>) -> C
 }
 
 pub(crate) fn export_transfers(session: &Arc<Session>, request: Request<'_>) -> CallResult {
-    let export = session.ledger.export_transfers(request.get_position());
+    let export = session.ledger.export_transfers(request.get_start_position()?);
     let allows_incomplete = request.arguments.flags & Arguments::ALLOW_INCOMPLETE != 0;
     let export = if allows_incomplete { export.allow_incomplete() } else { export };
-    let export = match request.arguments.timestamp_ns {
-        0 => export,
-        timestamp_ns => export.skip_consumed_transfer(Timestamp(timestamp_ns)),
-    };
     session.insert_stream(request.call_id, Stream::Transfers(Box::new(export)));
     Ok(complete_call())
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vsrlog_client::{Position, Record, Timestamp};
+use vsrlog_client::{Position, Record};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::message::{Output, PendingCall, Request, complete_call, convert_call};
@@ -89,11 +89,7 @@ pub(crate) fn read_records(session: &Arc<Session>, request: Request<'_>) -> Call
 }
 
 pub(crate) fn subscribe_to_records(session: &Arc<Session>, request: Request<'_>) -> CallResult {
-    let subscription = session.log.subscribe(request.get_position());
-    let subscription = match request.arguments.timestamp_ns {
-        0 => subscription,
-        timestamp_ns => subscription.skip_consumed_record(Timestamp(timestamp_ns)),
-    };
+    let subscription = session.log.subscribe(request.get_start_position()?);
     session.insert_stream(request.call_id, Stream::Records(Box::new(subscription)));
     Ok(complete_call())
 }

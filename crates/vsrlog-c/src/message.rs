@@ -42,6 +42,15 @@ impl<'a> Request<'a> {
             .map_err(|error| Output::from_invalid_request(format!("{name} is not UTF-8: {error}")))
     }
 
+    /// Returns the start of a stream. A caller that passes a timestamp expects the item there to be skipped.
+    pub(crate) fn get_start_position(&self) -> Result<vsrlog_client::Position, Output> {
+        let message =
+            "timestamp_ns is not 0; to resume after an item, pass its position with the next index";
+        (self.arguments.timestamp_ns == 0)
+            .then(|| self.get_position())
+            .ok_or_else(|| Output::from_invalid_request(message.into()))
+    }
+
     pub(crate) fn get_position(&self) -> vsrlog_client::Position {
         self.arguments.position.into()
     }

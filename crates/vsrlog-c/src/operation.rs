@@ -32,8 +32,7 @@ pub enum Operation {
     FindLastPosition = 36,
     /// Returns up to `max_count` records from `position` on, and waits for no new one.
     ReadRecords = 37,
-    /// Creates the handle of a subscription from `position`, which is usable at once. Unless `timestamp_ns` is 0, it
-    /// skips the record at `position`, and checks that it has that time.
+    /// Creates the handle of a subscription from `position`, which is usable at once.
     Subscribe = 38,
     /// Returns `LogBounds`.
     GetBounds = 39,
@@ -66,8 +65,7 @@ pub enum Operation {
     GetSummary = 72,
     /// Returns the position from which an export has the transfers since `timestamp_ns`.
     FindOpAtTime = 73,
-    /// Creates the handle of an export from `position` with `flags`, which is usable at once. Unless `timestamp_ns`
-    /// is 0, it skips the transfer at `position`, and checks that it has that time.
+    /// Creates the handle of an export from `position` with `flags`, which is usable at once.
     ExportTransfers = 74,
     /// Takes a `StatementQuery`, and returns a `StatementHeader`, a cursor and up to `max_count` `StatementRow`s.
     GetStatement = 75,

@@ -129,3 +129,12 @@ pub(crate) fn format_command(arguments: &str, config_path: &Path) -> String {
         format!("{command} --config {config_path:?}")
     }
 }
+
+/// Parses the position of a consumed item, and returns the position after that item. Without an index, that is the
+/// position after the whole op.
+pub fn parse_next_position(
+    text: &str,
+) -> Result<vsrlog::Position, vsrlog::errors::ParsePositionError> {
+    let position: vsrlog::Position = text.parse()?;
+    Ok(if text.contains('.') { position.to_next() } else { position.to_next_op() })
+}

@@ -67,7 +67,7 @@ use std::sync::LazyLock;
 use clap::Parser;
 use vsrlog::StateMachine;
 
-pub use self::arguments::{ClientArguments, ConfigArguments};
+pub use self::arguments::{ClientArguments, ConfigArguments, parse_next_position};
 #[doc(inline)]
 pub use self::output::{format_table, format_timestamp};
 pub use self::process::{

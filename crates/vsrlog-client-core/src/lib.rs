@@ -49,6 +49,7 @@ use vsrlog_format::message::{
     CreditRequest, LogTrimmed, LostHistory, Message, Payload, ReadReply, RejectionReason,
 };
 use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
+use vsrlog_format::timeline::TimelineId;
 use vsrlog_format::types::{Instant, OpNumber, ReplicaId, ReplicaSet, SessionId, View};
 
 /// The queues for [`ReadTarget::Any`]: of subscriptions, of other polls, and of all other queries. Polls need no
@@ -116,6 +117,15 @@ pub struct Reply {
     pub op: OpNumber,
     /// What the state machine returned.
     pub body: Bytes,
+    /// The timeline of `op`, or none for a status query.
+    pub timeline: TimelineId,
+}
+
+impl Reply {
+    /// Returns a reply without a timeline, for tests that call a state machine directly.
+    pub fn new(op: OpNumber, body: impl Into<Bytes>) -> Self {
+        Self { op, body: body.into(), timeline: TimelineId::NONE }
+    }
 }
 
 /// The replica that answers a read. The read is linearizable in either case.
@@ -260,13 +270,6 @@ impl Client {
     /// Returns the replica whose reply has completed the poll `id`.
     pub fn take_poll_responder(&mut self, id: CallId) -> Option<PollResponder> {
         self.context.poll_responders.remove(&id)
-    }
-
-    /// Returns the connected member with the oldest connection.
-    pub fn find_longest_connected_replica(&self) -> Option<ReplicaId> {
-        let members = self.get_membership().iter_replicas();
-        let connected = members.filter(|&replica| self.context.router.is_connected(replica));
-        connected.min_by_key(|&replica| self.context.get_connection_number(replica))
     }
 
     /// Asks `replica` for its status. The body of the reply is JSON.
@@ -414,7 +417,7 @@ impl Client {
         self.context.silence.record_arrival(now, message.sender);
         let is_stale = self.context.router.is_stale(message.view);
         let context = &mut self.context;
-        let to_reply = |op, body: Body| Ok(Reply { op, body: body.get_bytes().clone() });
+        let to_reply = |op, body: Body| Ok(Reply::new(op, body.get_bytes().clone()));
         match message.payload {
             Payload::Registered(registered) => {
                 let source = (message.sender, message.view);
@@ -435,14 +438,15 @@ impl Client {
                 self.requests.handle_reply_unavailable(context, &notification);
             }
             Payload::CopyDeclined(declined) => self.requests.copies.handle_declined(now, declined),
-            Payload::ReadReply(reply, body) => {
-                self.complete_query(message.sender, reply.read_id, to_reply(reply.op, body));
+            Payload::ReadReply(ReadReply { read_id, op, timeline, .. }, body) => {
+                let reply = Reply { op, body: body.get_bytes().clone(), timeline };
+                self.complete_query(message.sender, read_id, Ok(reply));
             }
-            Payload::Entries(ReadReply { read_id, op }, entries) => {
+            Payload::Entries(ReadReply { read_id, op, timeline, .. }, entries) => {
                 self.complete_query(
                     message.sender,
                     read_id,
-                    Ok(Reply { op, body: entries.encode() }),
+                    Ok(Reply { op, body: entries.encode(), timeline }),
                 );
             }
             Payload::LostHistory(LostHistory { read_id, op, restored_op, next_op }) => {

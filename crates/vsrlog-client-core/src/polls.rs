@@ -86,10 +86,6 @@ impl PollStatus {
 pub struct PollResponder {
     /// Its id.
     pub replica: ReplicaId,
-    /// The number of the connection that delivered the reply. A later connection, to any replica, has a higher one.
-    pub connection_number: u64,
-    /// The number of the latest connection before the poll's first attempt.
-    pub start_connection_number: u64,
     /// The time from its last report on the poll to the reply, which therefore excludes the time that it took to
     /// compute the reply. It reports a running job repeatedly, and a large reply just before sending it.
     pub transfer_duration: Option<Duration>,
@@ -114,7 +110,6 @@ pub(super) struct PollState {
     idle_time: Instant,
     /// Replicas trim separately. These have trimmed the op, and had this first op.
     first_retained_ops: BTreeMap<ReplicaId, OpNumber>,
-    start_connection_number: u64,
     idle_connection_number: u64,
 }
 
@@ -290,12 +285,7 @@ impl Query {
             .is_some_and(|attempt| context.now - attempt.start_time >= MIN_ATTEMPT_TIMEOUT);
         context.poll_router.record_reply(is_overdue && self.receiver != Some(sender));
         let transfer_duration = self.reports.get(&sender).map(|&(_, time)| context.now - time);
-        let responder = PollResponder {
-            replica: sender,
-            connection_number: context.get_connection_number(sender),
-            start_connection_number: self.poll.start_connection_number,
-            transfer_duration,
-        };
+        let responder = PollResponder { replica: sender, transfer_duration };
         context.poll_responders.insert(self.call.id, responder);
     }
 
@@ -307,10 +297,6 @@ impl Query {
 }
 
 impl PollState {
-    pub(super) fn new(context: &Context) -> Self {
-        Self { start_connection_number: context.last_connection_number, ..Self::default() }
-    }
-
     /// Returns the state of a wait that began at `start_time`. A replica reports `progress`.
     pub(super) fn compute_status(
         &self,

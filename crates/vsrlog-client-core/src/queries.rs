@@ -530,7 +530,7 @@ impl QueryQueue {
                 retry_count: 0,
                 may_have_executed: false,
                 is_suspended: false,
-                poll: PollState::new(context),
+                poll: PollState::default(),
             };
             query.send_attempt(context, self.target);
             self.earliest_retry_time =

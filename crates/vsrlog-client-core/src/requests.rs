@@ -349,7 +349,8 @@ impl RequestPipeline {
         let Some(index) = self.find_unanswered(reply.session, reply.number) else { return };
         let call = self.numbered[index].call.as_ref().expect("the request is unanswered");
         if call.body.get_checksum().to_u64() == reply.request_checksum {
-            return self.complete_request(context, index, Ok(Reply { op: reply.op, body }));
+            let reply = Reply { op: reply.op, body, timeline: reply.timeline };
+            return self.complete_request(context, index, Ok(reply));
         }
         // The request is only ever sent with this number, and another request has taken that.
         let execution = Execution::NotExecuted;

@@ -25,10 +25,11 @@ pub mod random;
 pub use bytes::Bytes;
 pub use vsrlog_client_core::{CallError, Execution, Reply};
 pub use vsrlog_executor::typed::{TypedInterface, TypedStateMachine};
+pub use vsrlog_format::timeline::TimelineId;
 pub use vsrlog_format::types::{OpNumber, ReplicaId, Timestamp};
 
 #[doc(hidden)]
-pub use crate::client::RollbackCheck;
+pub use crate::client::StreamCursor;
 pub use crate::client::{
     Call, Client, ClientError, ClientOptions, Coalescer, Connector, Event, Position, Record,
     Subscription, TypedClient, TypedReply, Wait, Watch,
@@ -66,6 +67,7 @@ pub mod errors {
     pub use vsrlog_format::message::RejectionReason;
     pub use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
+    pub use crate::client::ParsePositionError;
     pub use crate::config::ConfigError;
 }
 

@@ -15,6 +15,7 @@ use vsrlog_format::memory::{MemoryBudget, RequestMemory};
 use vsrlog_format::message::split_requests;
 use vsrlog_format::op_gaps::{NO_GAPS, OpGap, OpGaps};
 use vsrlog_format::quorum::INITIAL_VERSION;
+use vsrlog_format::timeline::TimelineId;
 use vsrlog_format::types::{ClientIdentity, ClientRole, OpNumber, Timestamp};
 
 use crate::age::TimeSteps;
@@ -39,6 +40,8 @@ pub struct ApplyContext {
     pub version: u32,
     /// The format of the library's replicated state: 1 for an entry that release 0.1.0 wrote, and else 2 to 7.
     pub format: u32,
+    /// Tells this op from the same op of another history, as after a rollback of all disks.
+    pub timeline: TimelineId,
     /// The primary's limit on the history that a replica keeps on its own disk, if it has one. A state
     /// machine should [release](vsrlog_checkpoint::checkpoint::CheckpointWriter::release_history_before) what exceeds it.
     pub history_budget_bytes: Option<u64>,
@@ -84,6 +87,7 @@ impl ApplyContext {
             running_time: Duration::from_nanos(timestamp.0),
             version: INITIAL_VERSION,
             format: CURRENT_FORMAT,
+            timeline: TimelineId::INITIAL,
             caller,
             is_refused: false,
             exceeds_memory_limit: false,

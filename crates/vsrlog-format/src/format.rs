@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use vsrlog_value::{decode_value, encode_value};
 
 use crate::message::DecodeError;
+use crate::timeline::TimelineId;
 
 /// The format of release 0.1.0, in which values are encoded with `postcard`.
 pub const FIRST_FORMAT: u32 = 1;
@@ -18,7 +19,8 @@ pub const FOURTH_FORMAT: u32 = 4;
 /// The format in which every checkpoint value has its hashed collections in a fixed order, and in which
 /// replicas compare digests of values instead of their bytes.
 pub const SIXTH_FORMAT: u32 = 6;
-/// The format of release 0.3.0, in which a checkpoint has the replies that precede an oversized one.
+/// The format of release 0.3.0, in which each view has a [timeline](crate::timeline), and a checkpoint has the replies
+/// that precede an oversized one.
 pub const SEVENTH_FORMAT: u32 = 7;
 /// The format in which this binary starts views.
 pub const CURRENT_FORMAT: u32 = SEVENTH_FORMAT;
@@ -35,6 +37,9 @@ pub struct ViewParameters {
     pub history_budget_bytes: Option<u64>,
     /// See `ProtocolConfig::clock_jump_grace_ms`.
     pub clock_jump_grace_ms: u64,
+    /// The timeline that the entry begins, from [`SEVENTH_FORMAT`] on.
+    #[serde(skip_serializing_if = "TimelineId::is_none")]
+    pub timeline: TimelineId,
     /// Whether replicas compare only later replies. It is set in the first view after the primary's start,
     /// because a new binary may encode the replies that it replays differently than the previous one did.
     #[serde(skip_serializing_if = "std::ops::Not::not")]

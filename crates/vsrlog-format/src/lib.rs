@@ -25,5 +25,6 @@ pub mod rollback_tolerance;
 pub mod session;
 pub mod stage_records;
 pub mod storage;
+pub mod timeline;
 pub mod types;
 pub mod verdict;

@@ -318,17 +318,6 @@ mod tests {
         );
     }
 
-    /// A known issue: a position does not identify its history.
-    #[test]
-    #[should_panic(expected = "an op of the other restore is taken for a future op")]
-    fn op_of_another_restore_is_refused_although_the_random_gaps_are_close() {
-        let (mut gaps, mut other_gaps) = (OpGaps::default(), OpGaps::default());
-        let head_op = OpNumber(8) + gaps.add_gap(OpNumber(7), 0);
-        let other_op = OpNumber(8) + other_gaps.add_gap(OpNumber(7), 1 << 33);
-        let branch_point = gaps.find_branch_point(other_op, head_op);
-        assert!(branch_point.is_some(), "an op of the other restore is taken for a future op");
-    }
-
     #[test]
     fn ops_stay_exact_in_json_after_ninety_of_the_largest_gaps() {
         let (mut gaps, mut op) = (OpGaps::default(), OpNumber(0));

@@ -45,6 +45,7 @@ fn create_samples() -> Vec<Message> {
     let entries = create_entries(&[0, 5]);
     let mut history = ViewHistory::default();
     history.record_append(&entries);
+    let timeline = vsrlog_format::timeline::TimelineId(17);
     let (record, boots_checksum) = (BootRecord { view: View(2), number: 1, boot_id }, 16);
     let confirmation = VoteConfirmation {
         boots_checksum,
@@ -261,7 +262,7 @@ fn create_samples() -> Vec<Message> {
         Payload::Read(Read { read_id: 1 }, body.clone()),
         Payload::StaleRead(StaleRead { read_id: 1, min_op: op }, body.clone()),
         Payload::RequestEntries(RequestEntries { read_id: 1, first_op: op }),
-        Payload::Entries(ReadReply { read_id: 1, op }, entries),
+        Payload::Entries(ReadReply::new(1, op, timeline), entries),
         Payload::CheckOp(CheckOp { read_id: 1, op }),
         Payload::LostHistory(LostHistory { read_id: 1, op, restored_op: op - 1, next_op: op + 1 }),
         Payload::LogTrimmed(LogTrimmed { read_id: 1, first_op: op }),
@@ -269,14 +270,17 @@ fn create_samples() -> Vec<Message> {
         Payload::OperatorRequest(StatusQuery { query_id: 1 }, body.clone()),
         Payload::OperatorResponse(StatusQuery { query_id: 1 }, body.clone()),
         Payload::Registered(registered),
-        Payload::Reply(Reply { session, number, op, request_checksum: 2 }, body.clone()),
+        Payload::Reply(
+            Reply { session, number, op, request_checksum: 2, timeline, reserved: [0; _] },
+            body.clone(),
+        ),
         Payload::ReplyUnavailable(ReplyUnavailable {
             session,
             number,
             last_number: number,
             chain: Default::default(),
         }),
-        Payload::ReadReply(ReadReply { read_id: 1, op }, body.clone()),
+        Payload::ReadReply(ReadReply::new(1, op, timeline), body.clone()),
         Payload::Rejection(Rejection { reason: RejectionReason::LogFull, session, id: 1 }),
         Payload::ViewNotification(ViewNotification {
             echo: Instant(1),

@@ -167,9 +167,13 @@ impl<S: StateMachine + 'static> ApplicationHooks for TypedApplication<S> {
 
     fn record_result(&self, call: CallId, kind: CallKind, result: &Result<Reply, CallError>) {
         let Tables { workload, inputs, replies, answers, .. } = &mut *lock_tables(&self.tables);
-        let result = result.clone().map(|Reply { op, body }| match kind {
-            CallKind::Request => Reply { op, body: replies[&call].clone() },
-            _ => Reply { op, body: answers[&(call, decode_reply(&body).1.version)].clone() },
+        let result = result.clone().map(|Reply { op, body, timeline }| match kind {
+            CallKind::Request => Reply { op, body: replies[&call].clone(), timeline },
+            _ => Reply {
+                op,
+                body: answers[&(call, decode_reply(&body).1.version)].clone(),
+                timeline,
+            },
         });
         match kind {
             CallKind::Request => workload.record_reply(&inputs[call.0], result),

@@ -1,14 +1,14 @@
 //! A consumer that follows a plain log through a failover and through its own restart.
 
 use vsrlog::testing::TestCluster;
-use vsrlog::{CallError, ClientError, LogClient, OpNumber, PlainLog, Position, Timestamp};
+use vsrlog::{CallError, ClientError, LogClient, OpNumber, PlainLog, Position};
 
 /// Store the result and the position in one transaction, and each record takes effect once.
 #[derive(Default)]
 struct Progress {
     events: Vec<String>,
-    /// The position and the timestamp of the last record. The timestamp detects a rollback of all disks.
-    last_record: Option<(Position, Timestamp)>,
+    /// The position of the last record. It identifies its history, so a rollback of all disks is an error.
+    last_position: Option<Position>,
 }
 
 async fn consume_events(
@@ -16,14 +16,12 @@ async fn consume_events(
     progress: &mut Progress,
     event_count: usize,
 ) -> Result<(), ClientError> {
-    let mut subscription = match progress.last_record {
-        Some((position, timestamp)) => log.subscribe(position).skip_consumed_record(timestamp),
-        None => log.subscribe(OpNumber(1)),
-    };
+    let mut subscription =
+        log.subscribe(progress.last_position.map_or(OpNumber(1).into(), Position::to_next));
     while progress.events.len() < event_count {
         let record = subscription.next_record().await?;
         progress.events.push(String::from_utf8_lossy(&record.body).into_owned());
-        progress.last_record = Some((record.position, record.timestamp));
+        progress.last_position = Some(record.position);
     }
     Ok(())
 }
@@ -49,7 +47,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     // The log keeps every record until an operator removes it.
     let operator = LogClient::connect(&cluster.get_config().to_operator_config()).await?;
-    let (last_position, _) = progress.last_record.ok_or("the consumer has no record")?;
+    let last_position = progress.last_position.ok_or("the consumer has no record")?;
     operator.trim(last_position.op).await?;
     let bounds = log.get_bounds().await?;
     let primary = cluster.wait_until_ready()?;

@@ -187,22 +187,18 @@ class AsyncLedgerClient(AsyncSession):
         *,
         replica: int | None = None,
         allow_incomplete: bool = False,
-        consumed_timestamp_ns: int | None = None,
     ) -> AsyncSubscription[ExportedTransfer]:
         """Return the decided transfers of all clients from the op or position `start` on.
 
         With `allow_incomplete`, ops from which release 0.1.0 discarded transfers are no error.
-        With `consumed_timestamp_ns`, the transfer at `start` is compared and skipped.
         """
         arguments = (self._session, replica, allow_incomplete, False)
         subscribe = partial(_native.subscribe_to_transfers, *arguments)
         return AsyncSubscription(
             subscribe,
             start,
-            consumed_timestamp_ns,
             lambda transfer: transfer,
             self._owner,
-            is_export=True,
         )
 
     def export_buffers(
@@ -211,7 +207,6 @@ class AsyncLedgerClient(AsyncSession):
         *,
         replica: int | None = None,
         allow_incomplete: bool = False,
-        consumed_timestamp_ns: int | None = None,
     ) -> AsyncSubscription[ExportedBuffer]:
         """Like `export_transfers`, with thousands of transfers in each item."""
         arguments = (self._session, replica, allow_incomplete, True)
@@ -219,10 +214,8 @@ class AsyncLedgerClient(AsyncSession):
         return AsyncSubscription(
             subscribe,
             start,
-            consumed_timestamp_ns,
-            lambda row: ExportedBuffer(row[0], row[1], row[3]),
+            ExportedBuffer._make,
             self._owner,
-            is_export=True,
         )
 
     def find_op_at_time(self, timestamp_ns: int) -> Call[int]:
@@ -277,7 +270,6 @@ class LedgerClient(Session[AsyncLedgerClient]):
         *,
         replica: int | None = None,
         allow_incomplete: bool = False,
-        consumed_timestamp_ns: int | None = None,
     ) -> Subscription[ExportedTransfer]:
         """Return the decided transfers of all clients from the op or position `start` on."""
         export = self.nonblocking.export_transfers
@@ -286,7 +278,6 @@ class LedgerClient(Session[AsyncLedgerClient]):
                 start,
                 replica=replica,
                 allow_incomplete=allow_incomplete,
-                consumed_timestamp_ns=consumed_timestamp_ns,
             )
         )
 
@@ -296,7 +287,6 @@ class LedgerClient(Session[AsyncLedgerClient]):
         *,
         replica: int | None = None,
         allow_incomplete: bool = False,
-        consumed_timestamp_ns: int | None = None,
     ) -> Subscription[ExportedBuffer]:
         """Like `export_transfers`, with thousands of transfers in each item."""
         export = self.nonblocking.export_buffers
@@ -305,6 +295,5 @@ class LedgerClient(Session[AsyncLedgerClient]):
                 start,
                 replica=replica,
                 allow_incomplete=allow_incomplete,
-                consumed_timestamp_ns=consumed_timestamp_ns,
             )
         )

@@ -3,6 +3,8 @@
 from enum import IntEnum
 from typing import NamedTuple
 
+from ..subscription import Position
+
 DEBITS_MUST_NOT_EXCEED_CREDITS = 1
 """The flag of an account that cannot be overdrawn."""
 
@@ -275,6 +277,13 @@ class ExportedTransfer(NamedTuple):
     transfer: Transfer
     result: TransferResult | None
     amounts: Amounts
+    timeline: int = 0
+    """The timeline of the op, if an export has returned the transfer."""
+
+    @property
+    def position(self) -> Position:
+        """`op`, `item_index` and `timeline`."""
+        return Position(self.op, self.item_index, self.timeline)
 
 
 class ExportedBuffer(NamedTuple):
@@ -284,6 +293,12 @@ class ExportedBuffer(NamedTuple):
     last_item_index: int
     data: bytes
     """The transfers for `numpy.frombuffer`, in the layout `TRANSFER_STATE_DTYPE`."""
+    last_timeline: int = 0
+
+    @property
+    def last_position(self) -> Position:
+        """The position of the last transfer."""
+        return Position(self.last_op, self.last_item_index, self.last_timeline)
 
 
 class Totals(NamedTuple):

@@ -24,7 +24,7 @@ public enum ErrorKind {
     QUEUE_FULL(7),
     /** The requested op is no longer retained. The position of the error is the first that is. */
     TRIMMED(8),
-    /** The log differs from what was consumed, from the position of the error on, because all disks were rolled back. */
+    /** The position of the error is of another history, as after a rollback of all disks. */
     ROLLED_BACK(9),
     /** A restore discarded the requested op. The position of the error has the last op that was kept. */
     LOST_HISTORY(10),

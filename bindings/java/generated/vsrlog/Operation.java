@@ -26,7 +26,7 @@ enum Operation {
     FIND_LAST_POSITION(36),
     /** Returns up to max_count records from position on, and waits for no new one. */
     READ_RECORDS(37),
-    /** Creates the handle of a subscription from position, which is usable at once. Unless timestamp_ns is 0, it skips the record at position, and checks that it has that time. */
+    /** Creates the handle of a subscription from position, which is usable at once. */
     SUBSCRIBE(38),
     /** Returns LogBounds. */
     GET_BOUNDS(39),
@@ -58,7 +58,7 @@ enum Operation {
     GET_SUMMARY(72),
     /** Returns the position from which an export has the transfers since timestamp_ns. */
     FIND_OP_AT_TIME(73),
-    /** Creates the handle of an export from position with flags, which is usable at once. Unless timestamp_ns is 0, it skips the transfer at position, and checks that it has that time. */
+    /** Creates the handle of an export from position with flags, which is usable at once. */
     EXPORT_TRANSFERS(74),
     /** Takes a StatementQuery, and returns a StatementHeader, a cursor and up to max_count StatementRows. */
     GET_STATEMENT(75),

@@ -157,20 +157,12 @@ public final class LedgerClient implements AutoCloseable {
 
     /** Returns the decided transfers from a position on. Each id appears once, with its first result. */
     public Subscription<TransferState> exportTransfers(Position from) {
-        return openExport(from, 0, 0);
-    }
-
-    /**
-     * Returns the decided transfers after one that the caller has consumed. Reads fail with
-     * {@link ErrorKind#ROLLED_BACK} if the ledger has no transfer with that position and timestamp.
-     */
-    public Subscription<TransferState> exportTransfersAfter(Position consumed, long timestampNs) {
-        return openExport(timestampNs == 0 ? consumed.toNext() : consumed, 0, timestampNs);
+        return openExport(from, 0);
     }
 
     /** Like {@link #exportTransfers}, with what remains of the ops from which release 0.1.0 may have discarded some. */
     public Subscription<TransferState> exportIncompleteTransfers(Position from) {
-        return openExport(from, Arguments.ALLOW_INCOMPLETE, 0);
+        return openExport(from, Arguments.ALLOW_INCOMPLETE);
     }
 
     /** Completes when the client has room for a call of any size, which avoids {@link ErrorKind#QUEUE_FULL}. */
@@ -184,11 +176,11 @@ public final class LedgerClient implements AutoCloseable {
         session.closeSession();
     }
 
-    private Subscription<TransferState> openExport(Position from, int flags, long consumedTimestampNs) {
+    private Subscription<TransferState> openExport(Position from, int flags) {
         return new Subscription<>(
                 session,
                 Operation.EXPORT_TRANSFERS,
-                Arguments.builder().position(from).flags(flags).timestampNs(consumedTimestampNs).build(),
+                Arguments.builder().position(from).flags(flags).build(),
                 (header, data) -> Codec.decodeItems(data, TransferState.BYTES, TransferState::readFrom));
     }
 

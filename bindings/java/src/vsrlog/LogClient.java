@@ -64,19 +64,9 @@ public final class LogClient implements AutoCloseable {
         return session.startCall(Operation.READ_RECORDS, arguments, Codec::decodeRecords);
     }
 
-    /** Returns the records from a position on. */
+    /** Returns the records from a position on. Reads fail with {@link ErrorKind#ROLLED_BACK} if it is of another history. */
     public Subscription<LogRecord> subscribe(Position from) {
         Arguments arguments = Arguments.builder().position(from).build();
-        return new Subscription<>(session, Operation.SUBSCRIBE, arguments, Codec::decodeRecords);
-    }
-
-    /**
-     * Returns the records after one that the caller has consumed. Reads fail with {@link ErrorKind#ROLLED_BACK} if
-     * the log has no record with that position and timestamp.
-     */
-    public Subscription<LogRecord> subscribeAfter(Position consumed, long timestampNs) {
-        Position position = timestampNs == 0 ? consumed.toNext() : consumed;
-        Arguments arguments = Arguments.builder().position(position).timestampNs(timestampNs).build();
         return new Subscription<>(session, Operation.SUBSCRIBE, arguments, Codec::decodeRecords);
     }
 

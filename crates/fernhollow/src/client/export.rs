@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::fmt;
 
 use vsrlog::calls::LongPoll;
-use vsrlog::{CallError, ClientError, OpNumber, Position, RollbackCheck, Timestamp};
+use vsrlog::{CallError, ClientError, OpNumber, Position, StreamCursor};
 
 use super::history::check_progress;
 use super::{LedgerClient, LedgerError};
@@ -32,13 +32,11 @@ pub struct TransferExport {
     is_resolved: bool,
     allows_incomplete: bool,
     has_tried_import: bool,
-    /// The highest op that a replica has reported as applied since the export began or rewound.
+    /// The highest op that a replica has reported as applied since the export began or restarted its reads.
     applied_op: OpNumber,
     has_received_page: bool,
-    /// The argument of [`Self::skip_consumed_transfer`], and the position of that transfer.
-    consumed_transfer: Option<(Position, Timestamp)>,
     /// Has the position after `transfers`.
-    rollback_check: RollbackCheck,
+    cursor: StreamCursor,
     /// Consecutive, from [`Self::get_page_op`] on.
     pending_pages: VecDeque<PendingPage>,
     /// Fetched, and not yet returned.
@@ -52,26 +50,8 @@ impl TransferExport {
         Self { allows_incomplete: true, ..self }
     }
 
-    /// Skips the transfer at this new export's position, which the caller has consumed with `timestamp`. It detects a
-    /// rollback of all disks as [`Subscription::skip_consumed_record`](vsrlog::Subscription::skip_consumed_record) does.
-    ///
-    /// # Panics
-    ///
-    /// If the export has already fetched transfers.
-    pub fn skip_consumed_transfer(mut self, timestamp: Timestamp) -> Self {
-        self.rollback_check.skip_consumed_item(timestamp, false);
-        self.consumed_transfer = Some((self.rollback_check.get_request_position(), timestamp));
-        Self { pending_pages: VecDeque::new(), ..self }
-    }
-
-    /// Like [`TransferExport::skip_consumed_transfer`], for a caller that has consumed the whole op.
-    pub fn skip_consumed_op(mut self, timestamp: Timestamp) -> Self {
-        self.rollback_check.skip_consumed_item(timestamp, true);
-        Self { pending_pages: VecDeque::new(), ..self }
-    }
-
     /// Waits for the transfers of the next one or more ops. An op is never split, so an export from
-    /// the op after the last transfer continues this one.
+    /// [`Position::to_next_op`] of the last transfer continues this one.
     ///
     /// An error or a cancelled call loses nothing. If the next op is deleted, the error is
     /// [`CallError::Trimmed`].
@@ -85,18 +65,14 @@ impl TransferExport {
         last_op: OpNumber,
     ) -> Result<Option<Vec<ExportedTransfer>>, LedgerError> {
         if !self.is_resolved {
-            let start = self.rollback_check.get_covered_position();
+            let start = self.cursor.get_fetch_position();
             let resolved_start = self.client.client.resolve_position(start).await?;
             // A replica that lags behind this op may not know of a finished deletion.
             let applied_op = self.client.with_read_replica(None).get_summary().await?.op;
             (self.applied_op, self.is_resolved) = (applied_op, true);
-            if resolved_start != start && !self.rollback_check.is_comparing() {
-                self.rollback_check = RollbackCheck::new(resolved_start).with_archived_items();
-            }
+            self.cursor.skip_positions_before(resolved_start);
         }
-        while self.transfers.is_empty()
-            && (self.get_page_op() <= last_op || self.rollback_check.is_comparing())
-        {
+        while self.transfers.is_empty() && self.get_page_op() <= last_op {
             self.fetch_page().await?;
         }
         let count = self.transfers.partition_point(|transfer| transfer.op <= last_op);
@@ -107,20 +83,27 @@ impl TransferExport {
 
     /// Returns the first op that has not been exported.
     pub fn get_next_op(&self) -> OpNumber {
-        let fetch_op = self.rollback_check.get_covered_position().op;
+        let fetch_op = self.get_page_op();
         self.transfers.first().map_or(fetch_op, |transfer| transfer.op)
     }
 
-    /// See [`RollbackCheck::watch_progress`].
+    /// Returns the position from which a new export would return the same transfers.
+    pub fn get_position(&self) -> Position {
+        self.transfers
+            .first()
+            .map_or(self.cursor.get_resume_position(), ExportedTransfer::get_position)
+    }
+
+    /// See [`StreamCursor::watch_progress`].
     #[doc(hidden)]
     pub fn watch_progress(&mut self) -> impl Future<Output = ()> + Send + use<> {
-        let receiver = self.rollback_check.watch_progress();
+        let receiver = self.cursor.watch_progress();
         async { _ = receiver.await }
     }
 
     /// Returns the first op of the next page.
     fn get_page_op(&self) -> OpNumber {
-        self.rollback_check.get_request_position().op
+        self.cursor.get_fetch_position().op
     }
 
     fn request_page(&mut self, ops: ExportRange, min_op: OpNumber) {
@@ -140,22 +123,17 @@ impl TransferExport {
         }
     }
 
-    /// Moves past the deleted op of the consumed transfer, if the log shows that its request had no later item. Returns
-    /// whether it has.
+    /// Moves past a deleted op within which the export starts, if the log shows that its request had no later item.
+    /// Returns whether it has.
     async fn skip_consumed_deleted_op(&mut self) -> bool {
-        let next_position = self.rollback_check.get_request_position();
-        let Some((position, timestamp)) =
-            self.consumed_transfer.filter(|(position, _)| position.to_next() == next_position)
-        else {
-            return false;
-        };
-        let request = self.client.client.find_request(position.op, timestamp).await;
-        let is_op_consumed = request.is_some_and(|request| {
-            matches!(Write::decode(&request), Ok(Write::CreateTransfers(transfers))
-                if transfers.count_transfers() == next_position.index as usize)
-        });
+        let position = self.cursor.get_fetch_position();
+        let is_op_consumed = position.index > 0
+            && self.client.client.find_request(position.op).await.is_some_and(|request| {
+                matches!(Write::decode(&request), Ok(Write::CreateTransfers(transfers))
+                    if transfers.count_transfers() == position.index as usize)
+            });
         if is_op_consumed {
-            self.rollback_check.skip_positions_before((position.op + 1).into());
+            self.cursor.skip_positions_before(position.to_next_op());
         }
         is_op_consumed
     }
@@ -167,8 +145,7 @@ impl TransferExport {
             let ops = ExportRange { first_op: self.get_page_op().0, last_op: u64::MAX };
             self.request_page(ops, self.get_page_op().max(self.applied_op));
         }
-        let result =
-            self.pending_pages[0].poll.receive_checked_reply(&mut self.rollback_check).await;
+        let result = self.pending_pages[0].poll.receive_checked_reply(&mut self.cursor).await;
         if let Err(error @ ClientError::Call(CallError::Timeout { .. })) = result {
             return Err(error.into());
         }
@@ -197,34 +174,24 @@ impl TransferExport {
         }
         match check_progress(&progress, ops.first_op) {
             Err(LedgerError::IncompleteHistory { .. }) if self.allows_incomplete => {}
-            Err(LedgerError::Client(error)) => {
-                let result = self.rollback_check.skip_unreadable_items(error);
-                if result.is_err() && self.skip_consumed_deleted_op().await {
-                    return Ok(());
-                }
-                return Ok(result?);
-            }
+            Err(LedgerError::Client(_)) if self.skip_consumed_deleted_op().await => return Ok(()),
             result => result?,
         }
         let end_op = OpNumber(progress.next_op).min(reply.op + 1);
-        self.rollback_check.accept_items(&mut transfers, identify_transfer, end_op.into())?;
+        self.cursor.accept_items(
+            &mut transfers,
+            end_op.into(),
+            ExportedTransfer::get_position,
+            |transfer, position| transfer.timeline = position.timeline,
+        );
         (self.applied_op, self.has_received_page) = (self.applied_op.max(reply.op), true);
         if end_op.0 > ops.last_op {
             self.pending_pages = later_pages;
-        }
-        if ops.first_op < progress.first_imported_op && !self.rollback_check.is_comparing() {
-            // An import can still add transfers to these ops, and change their timestamps.
-            self.rollback_check.forget_items();
         }
         self.prefetch_pages(&hints);
         self.transfers = transfers;
         Ok(())
     }
-}
-
-fn identify_transfer(transfer: &ExportedTransfer) -> (Position, Timestamp) {
-    let (op, index) = transfer.get_position();
-    (Position { op, index }, Timestamp(transfer.timestamp_ns))
 }
 
 impl fmt::Debug for TransferExport {
@@ -234,10 +201,9 @@ impl fmt::Debug for TransferExport {
 }
 
 impl LedgerClient {
-    /// Returns the decided transfers of all clients from an op on, or from an op and an item index. They
+    /// Returns the decided transfers of all clients from an op or a [`Position`] on. They
     /// come from the replica of [`LedgerClient::with_read_replica`], or else from any.
     pub fn export_transfers(&self, start: impl Into<Position>) -> TransferExport {
-        let start = start.into().max(OpNumber(1).into());
         TransferExport {
             client: self.clone(),
             is_resolved: false,
@@ -245,8 +211,7 @@ impl LedgerClient {
             has_tried_import: false,
             applied_op: OpNumber(0),
             has_received_page: false,
-            consumed_transfer: None,
-            rollback_check: RollbackCheck::new(start).with_archived_items(),
+            cursor: StreamCursor::new(start.into()),
             pending_pages: VecDeque::new(),
             transfers: Vec::new(),
         }

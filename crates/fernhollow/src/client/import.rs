@@ -176,7 +176,7 @@ impl Importer<'_> {
         for (&item, &state) in items.iter().zip(states) {
             let result = match (state, &results) {
                 (TransferState::Found { op, item_index, result, lost_fields, .. }, _)
-                    if (op, item_index) == item.get_position()
+                    if (op, item_index) == (item.op, item.item_index)
                         && (selected.is_empty() || lost_fields.accounts) =>
                 {
                     Some(result)

@@ -1,14 +1,13 @@
 //! `fernhollow export`: the decided transfers and their results, as JSON Lines or CSV in log order.
 
 use std::io::{self, Write};
-use std::num::ParseIntError;
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 
 use anyhow::anyhow;
 use fernhollow::{ExportedTransfer, LedgerError, LostFields};
 use tokio::sync::oneshot;
-use vsrlog::{OpNumber, Position, ReplicaId, Timestamp};
+use vsrlog::{OpNumber, Position, ReplicaId};
 use vsrlog_cli::{
     ClientArguments, exit_between_batches_on_signal, exit_when_output_closes, report_outage,
     write_whole_batch,
@@ -20,20 +19,19 @@ use super::{parse_time, run_with_ledger};
 
 /// The batches that are formatted at once, each on a thread, while an earlier one is written.
 const MAX_QUEUED_BATCH_COUNT: usize = 3;
-const TYPICAL_LINE_SIZE: usize = 320;
+const TYPICAL_LINE_SIZE: usize = 360;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// The first op to export, or OP.INDEX for the `op` and the `item_index` of the first transfer.
-    #[arg(long, value_name = "OP[.INDEX]", default_value = "1", value_parser = parse_start)]
-    from_op: Start,
-    /// Skip the transfer at OP.INDEX, which was consumed with this `timestamp_ns`. Fail if a rollback has removed it.
-    /// If --from-op has no INDEX, skip all transfers of that op.
-    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "from_op", conflicts_with = "from_time")]
-    consumed_time: Option<u64>,
+    /// The first op to export, or the position of the first transfer.
+    #[arg(long, value_name = "POSITION", default_value = "1", group = "start")]
+    from_op: Position,
+    /// Begin after the transfer with this `position`, or after the whole op if it has no index. Fail if that transfer is lost.
+    #[arg(long, value_name = "POSITION", group = "start", value_parser = vsrlog_cli::parse_next_position)]
+    after: Option<Position>,
     /// Begin with the first transfer at or after this log time: RFC 3339 in UTC, such as
     /// 2027-01-31T00:00:00Z, or Unix nanoseconds.
-    #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "from_op")]
+    #[arg(long, value_name = "TIME", value_parser = parse_time, group = "start")]
     from_time: Option<u64>,
     /// The last op to export [default: the latest write].
     #[arg(long, value_name = "OP", conflicts_with = "follow")]
@@ -51,19 +49,6 @@ pub(crate) struct Arguments {
     format: FormatArguments,
     #[command(flatten)]
     client: ClientArguments,
-}
-
-/// The value of `--from-op`.
-#[derive(Clone, Copy)]
-struct Start {
-    op: OpNumber,
-    item_index: Option<u32>,
-}
-
-fn parse_start(text: &str) -> Result<Start, ParseIntError> {
-    let (op, item_index) =
-        text.split_once('.').map_or((text, None), |(op, index)| (op, Some(index)));
-    Ok(Start { op: OpNumber(op.parse()?), item_index: item_index.map(str::parse).transpose()? })
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -103,7 +88,7 @@ fn fetch_transfers(
 ) -> anyhow::Result<()> {
     let Arguments {
         from_op,
-        consumed_time,
+        after,
         from_time,
         to_op,
         follow,
@@ -125,14 +110,8 @@ fn fetch_transfers(
         let last_op = OpNumber(write_op.min(to_op.unwrap_or(u64::MAX)));
         let mut export = client.export_transfers(match from_time {
             Some(timestamp_ns) => client.find_export_start(timestamp_ns).await?.into(),
-            None => Position { op: from_op.op, index: from_op.item_index.unwrap_or(0) },
+            None => after.unwrap_or(from_op),
         });
-        if let Some(timestamp) = consumed_time.map(Timestamp) {
-            export = match from_op.item_index {
-                Some(_) => export.skip_consumed_transfer(timestamp),
-                None => export.skip_consumed_op(timestamp),
-            };
-        }
         if allow_incomplete {
             export = export.allow_incomplete();
         }
@@ -195,9 +174,17 @@ fn append_line(line: &mut Vec<u8>, exported: &ExportedTransfer) {
     append_number(line, r#","ledger":"#, transfer.ledger);
     append_number(line, r#","code":"#, transfer.code);
     append_number(line, r#","flags":"#, transfer.flags);
-    for text in [r#","result":""#, result.get_name(), "\"}\n"] {
-        line.extend_from_slice(text.as_bytes());
+    line.extend_from_slice(br#","result":""#);
+    line.extend_from_slice(result.get_name().as_bytes());
+    if !exported.timeline.is_none() {
+        append_number(line, r#"","position":""#, op.0);
+        append_number(line, ".", item_index);
+        line.push(b'@');
+        let get_digit =
+            |index: u32| b"0123456789abcdef"[(exported.timeline.0 >> (4 * index) & 15) as usize];
+        line.extend((0..8).rev().map(get_digit));
     }
+    line.extend_from_slice(b"\"}\n");
 }
 
 #[cfg(test)]
@@ -214,6 +201,7 @@ mod tests {
             fields in any::<[u64; 8]>(),
             optional_fields in prop_oneof![Just([0; 6]), any::<[u64; 6]>()],
             code in 0..40_u8,
+            timeline in prop_oneof![Just(0), any::<u32>()],
             amount_shift in 0..64,
             (timestamp, accounts) in any::<(bool, bool)>(),
         ) {
@@ -222,6 +210,7 @@ mod tests {
             let mut exported = ExportedTransfer::new(OpNumber(op), item_index, timestamp_ns, transfer, result);
             exported.transfer.amount >>= amount_shift;
             exported.lost_fields = LostFields { timestamp, accounts };
+            exported.timeline = vsrlog::TimelineId(timeline);
             let mut line = Vec::new();
             append_line(&mut line, &exported);
             prop_assert_eq!(String::from_utf8(line).unwrap(), serde_json::to_string(&exported).unwrap() + "\n");

@@ -24,6 +24,7 @@ pub(super) const COLUMNS: &[&str] = &[
     "user_data",
     "timeout_s",
     "value_date",
+    "position",
 ];
 const FLAG_NAMES: &[&str] = &[
     "linked",
@@ -60,6 +61,7 @@ pub(super) fn convert_to_row<T>(
         ..
     } = exported;
     let flags = format_flags(transfer.flags.into(), FLAG_NAMES);
+    let position = exported.get_position().to_string();
     let omit_if = |is_missing, cell| if is_missing { Cell::Missing } else { cell };
     write_row(&[
         omit_if(lost_fields.timestamp, Cell::Time(timestamp_ns)),
@@ -81,5 +83,6 @@ pub(super) fn convert_to_row<T>(
         omit_if(transfer.user_data == 0, Cell::Amount(transfer.user_data.into())),
         omit_if(transfer.timeout_s == 0, Cell::Number(transfer.timeout_s.into())),
         omit_if(transfer.value_date == 0, Cell::Number(transfer.value_date.into())),
+        omit_if(exported.timeline.is_none(), Cell::Name(&position)),
     ])
 }

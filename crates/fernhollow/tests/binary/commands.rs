@@ -223,7 +223,8 @@ fn default_export_has_no_number_that_a_double_rounds() {
         let mut numbers = transfer.as_object().unwrap().values().filter_map(Value::as_u64);
         assert!(numbers.all(|number| number < 1 << 53), "{line}");
         let lookup = format!("lookup-transfer {}", transfer["id"].as_str().unwrap());
-        assert_eq!(cluster.run_client(&lookup).trim_end(), line);
+        let (fields, _) = line.split_once(r#","position":"#).unwrap();
+        assert_eq!(cluster.run_client(&lookup), format!("{fields}}}\n"));
     }
     assert_eq!(transfers[0]["amount"], 100);
     assert_eq!([&transfers[1]["amount"], &transfers[2]["held_amount"]], ["9007199254740993"; 2]);

@@ -132,10 +132,12 @@ pub(crate) fn open_history_fixture(name: &str) -> (TestCluster, Vec<Value>) {
     (cluster, parse_lines(&expected))
 }
 
-/// Converts the timestamp and the amount of an exported transfer to numbers, as earlier releases printed them.
+/// Converts the timestamp and the amount of an exported transfer to numbers, and removes its position, as
+/// earlier releases printed it.
 pub(crate) fn parse_lines(text: &str) -> Vec<Value> {
     Vec::from_iter(text.lines().map(|line| {
         let mut value: Value = line.parse().unwrap();
+        value.as_object_mut().unwrap().remove("position");
         for name in ["timestamp_ns", "amount"] {
             if let Some(text) = value[name].as_str() {
                 value[name] = text.parse::<u64>().unwrap().into();

@@ -8,6 +8,7 @@ use serde_json::Value;
 use vsrlog::{CallError, ClientError, OpNumber};
 
 use crate::clock_fixture::{OffsetClock, YEAR_S};
+use crate::disk_format::parse_lines;
 use crate::fixture::{TestCluster, create_command, expect_error, wait_until};
 
 #[test]
@@ -33,7 +34,8 @@ fn history_is_read_by_op_time_and_id_until_an_operator_deletes_it() {
     );
     assert_eq!(cluster.run_client(&range), lines[1..3].concat());
     assert_eq!(cluster.run_client("export --from-time 2200-01-01T00:00:00Z"), "");
-    assert_eq!(cluster.run_client(&format!("lookup-transfer {}", get_field(0, "id"))), lines[0]);
+    let lookup = cluster.run_client(&format!("lookup-transfer {}", get_field(0, "id")));
+    assert_eq!(parse_lines(&lookup), parse_lines(lines[0]));
     expect_failure("lookup-transfer 5".to_owned(), "does not exist");
     expect_failure("delete-history --before-op 100000".to_owned(), "has not reached");
     expect_failure("delete-history --before-time 2200-01-01T00:00:00Z".to_owned(), "in the future");

@@ -182,7 +182,12 @@ fn statement_and_trial_balance_read_stored_and_unsaved_transfers() {
     let accounts = read_rows(&format!("export-accounts --at-time {to_time}"));
     assert_eq!(Vec::from_iter(accounts.iter().map(|value| &value["balance"])), ["-70", "70", "0"]);
     assert_eq!(read_rows(&format!("balance 1 2 3 --at-time {to_time}")), accounts);
-    let exported = read_rows("export");
+    let mut exported = read_rows("export");
+    let position = exported[2]["position"].take();
+    assert_eq!(
+        read_rows(&format!("export --after {}", position.as_str().unwrap()))[0],
+        exported[3]
+    );
     assert_eq!(
         [&exported[3]["id"], &exported[3]["time"], &exported[3]["amount"]],
         [&rows[3]["id"], &rows[3]["time"], &rows[3]["credit"]]
@@ -197,7 +202,7 @@ fn statement_and_trial_balance_read_stored_and_unsaved_transfers() {
             .lines()
             .nth(3)
             .unwrap()
-            .ends_with(",ok,2,1,5,1,0,pending,0,5,0,,,,,")
+            .ends_with(&format!(",ok,2,1,5,1,0,pending,0,5,0,,,,,,{}", position.as_str().unwrap()))
     );
     assert_eq!(
         read_rows(&format!("void {}", rows[2]["id"].as_str().unwrap()))[0]["computed_amount"],

@@ -110,7 +110,7 @@ pub enum ErrorKind {
     QueueFull = 7,
     /// The requested op is no longer retained. The position of the error is the first that is.
     Trimmed = 8,
-    /// The log differs from what was consumed, from the position of the error on, because all disks were rolled back.
+    /// The position of the error is of another history, as after a rollback of all disks.
     RolledBack = 9,
     /// A restore discarded the requested op. The position of the error has the last op that was kept.
     LostHistory = 10,

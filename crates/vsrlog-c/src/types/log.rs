@@ -10,8 +10,8 @@ pub struct Position {
     pub op: u64,
     /// The index among the items of that op.
     pub index: u32,
-    /// Zero.
-    pub reserved: [u8; 4],
+    /// Identifies the history before the position, or 0 for any history. Store it with the other fields.
+    pub timeline: u32,
 }
 
 /// The fields that precede the body of a fetched record. Bodies are not padded, so a header may be unaligned.
@@ -46,12 +46,16 @@ impl Position {
 
 impl From<vsrlog_client::Position> for Position {
     fn from(position: vsrlog_client::Position) -> Self {
-        Self { op: position.op.0, index: position.index, reserved: [0; _] }
+        Self { op: position.op.0, index: position.index, timeline: position.timeline.0 }
     }
 }
 
 impl From<Position> for vsrlog_client::Position {
     fn from(position: Position) -> Self {
-        Self { op: vsrlog_client::OpNumber(position.op), index: position.index }
+        Self {
+            op: vsrlog_client::OpNumber(position.op),
+            index: position.index,
+            timeline: vsrlog_client::TimelineId(position.timeline),
+        }
     }
 }

@@ -26,8 +26,11 @@ use crate::release_fixture::{
     Layout, RELEASES, extract_both_layouts, extract_release, extract_releases,
 };
 
+/// Removes the field `position`, which earlier releases did not print.
 fn parse_records(text: &str) -> Vec<Value> {
-    text.lines().map(|line| line.parse().unwrap()).collect()
+    let mut records = Vec::from_iter(text.lines().map(|line| line.parse::<Value>().unwrap()));
+    records.iter_mut().for_each(|record| _ = record.as_object_mut().unwrap().remove("position"));
+    records
 }
 
 fn check_plain_logs(layout: Layout) {
@@ -114,6 +117,13 @@ fn stored_positions_of_a_restored_log_stay_valid_and_lost_ones_are_refused() {
                 let output = cluster.run_client(&format_command(&records[index]));
                 assert_eq!(parse_records(&output), records[index..], "record {index}");
             }
+            let first_line =
+                cluster.run_client("tail --json").lines().next().unwrap().parse::<Value>().unwrap();
+            let output = cluster.run_client(&format!(
+                "tail --json --after {}",
+                first_line["position"].as_str().unwrap()
+            ));
+            assert_eq!(parse_records(&output), records[1..]);
             for record in [&lost_records[0], lost_records.last().unwrap()] {
                 expect_error(&mut cluster.build_client_command(&format_command(record)), "restore");
             }

@@ -141,7 +141,7 @@ impl<S> Workload<S> for WatchWorkload {
     }
 
     fn record_reply(&mut self, _: &[u8], result: Result<Reply, CallError>) {
-        let Ok(Reply { op, body }) = result else { return };
+        let Ok(Reply { op, body, .. }) = result else { return };
         for (index, number) in (0..).zip(decode_output::<Range<u64>>(&body).unwrap()) {
             self.record_position(number, (op, index));
         }

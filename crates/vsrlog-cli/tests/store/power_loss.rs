@@ -208,8 +208,7 @@ impl Script {
         if index == self.steps.len() {
             let request = self.workload.create_request(&mut Rng::with_seed(index as u64));
             let reply = queue.apply(&context, &request);
-            self.workload
-                .record_reply(&request, Ok(Reply { op: context.op, body: reply.clone().into() }));
+            self.workload.record_reply(&request, Ok(Reply::new(context.op, reply.clone())));
             return self.steps.push((request, reply));
         }
         let (request, expected) = &self.steps[index];

@@ -142,7 +142,14 @@ impl Fixture {
         let request_checksum = self.checksums.get(&number).copied().unwrap_or_default();
         let (number, op) = (RequestNumber(number), OpNumber(100 + number));
         Payload::Reply(
-            message::Reply { session: SESSION, number, op, request_checksum },
+            message::Reply {
+                session: SESSION,
+                number,
+                op,
+                request_checksum,
+                timeline: Default::default(),
+                reserved: [0; _],
+            },
             Body::new("reply"),
         )
     }
@@ -211,7 +218,7 @@ fn window_advances_with_cumulative_acknowledgement() {
     let (mut fixture, calls) = Fixture::with_requests(7, 1);
     assert_eq!(fixture.take_requests(), [(0, 1), (0, 2), (0, 3), (0, 4)]);
     fixture.deliver_reply(1, 2);
-    assert_eq!(fixture.results[&calls[1]], Ok(Reply { op: OpNumber(102), body: "reply".into() }));
+    assert_eq!(fixture.results[&calls[1]], Ok(Reply::new(OpNumber(102), "reply")));
     assert_eq!(fixture.take_requests(), []);
     fixture.deliver_reply(1, 1);
     let Payload::Request(request, _) = &fixture.sent[0].1 else { panic!("expected a request") };
@@ -722,9 +729,9 @@ fn read_moves_between_replicas_unless_one_is_chosen() {
     fixture.client.handle_connected(fixture.now, ReplicaId(2));
     fixture.drain_actions();
     assert_eq!(fixture.take_receivers(), [0, 1, 2, 0]);
-    let reply = message::ReadReply { read_id, op: OpNumber(5) };
+    let reply = message::ReadReply::new(read_id, OpNumber(5), Default::default());
     fixture.deliver_from(2, 2, Payload::ReadReply(reply, Body::new("value")));
-    assert_eq!(fixture.results[&id], Ok(Reply { op: OpNumber(5), body: "value".into() }));
+    assert_eq!(fixture.results[&id], Ok(Reply::new(OpNumber(5), "value")));
 
     let id = fixture.start_read(ReadTarget::Replica(ReplicaId(2)));
     fixture.advance_until_complete(id);

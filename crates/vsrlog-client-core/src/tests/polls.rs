@@ -38,7 +38,7 @@ impl Fixture {
     }
 
     fn deliver_poll_reply(&mut self, (sender, read_id): (u8, u64)) {
-        let reply = ReadReply { read_id, op: SUBSCRIPTION.op };
+        let reply = ReadReply::new(read_id, SUBSCRIPTION.op, Default::default());
         self.deliver_from(sender, 1, Payload::ReadReply(reply, Body::new("")));
     }
 
@@ -88,12 +88,7 @@ fn late_reply_completes_a_poll_and_names_its_sender() {
     fixture.deliver_poll_reply(first_attempt);
 
     assert!(fixture.results[&id].is_ok());
-    let expected = PollResponder {
-        replica: ReplicaId(0),
-        connection_number: 1,
-        start_connection_number: 3,
-        transfer_duration: None,
-    };
+    let expected = PollResponder { replica: ReplicaId(0), transfer_duration: None };
     assert_eq!(fixture.client.take_poll_responder(id), Some(expected));
 }
 

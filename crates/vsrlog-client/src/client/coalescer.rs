@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tokio::time::Sleep;
 use vsrlog_client_core::{CallError, Execution, Reply};
+use vsrlog_format::timeline::TimelineId;
 use vsrlog_format::types::OpNumber;
 
 use super::driver::Driver;
@@ -47,6 +48,8 @@ pub struct Coalescer {
 pub struct CoalescedReply {
     /// The request's op number.
     pub op: OpNumber,
+    /// The timeline of that op.
+    pub timeline: TimelineId,
     /// The reply to the whole request.
     pub body: Bytes,
     /// The index of the call's first item in the request.
@@ -548,8 +551,14 @@ impl Future for CoalescedCall {
         }) else {
             return Poll::Pending;
         };
-        let (Reply { op, body }, item_count) = result.clone()?;
-        Poll::Ready(Ok(CoalescedReply { op, body, first_index: *first_index, item_count }))
+        let (Reply { op, body, timeline }, item_count) = result.clone()?;
+        Poll::Ready(Ok(CoalescedReply {
+            op,
+            timeline,
+            body,
+            first_index: *first_index,
+            item_count,
+        }))
     }
 }
 

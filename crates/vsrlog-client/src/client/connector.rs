@@ -141,7 +141,12 @@ impl Connector {
         self.process.check_process(Execution::NotExecuted)?;
         let driver = Driver::start(self, self.select_runtime()?)?;
         let (max_request_bytes, watch_hub) = (self.max_request_bytes, Default::default());
-        let owner = DriverOwner { driver, max_request_bytes, watch_hub };
+        let owner = DriverOwner {
+            driver,
+            max_request_bytes,
+            watch_hub,
+            timeline_cache: Default::default(),
+        };
         Ok(Client {
             owner: Arc::new(owner),
             timeout: self.options.timeout,

@@ -285,10 +285,6 @@ impl Driver {
         self.lock_state().core.take_poll_responder(id)
     }
 
-    pub(super) fn find_longest_connected_replica(&self) -> Option<ReplicaId> {
-        self.lock_state().core.find_longest_connected_replica()
-    }
-
     /// Returns an error if every replica that could answer a call of this kind is incompatible.
     pub(super) fn find_incompatibility(&self, kind: CallKind) -> Option<ClientError> {
         self.lock_state().find_incompatibility(kind)

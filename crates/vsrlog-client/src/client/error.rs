@@ -87,10 +87,10 @@ pub enum ClientError {
         "no replica accepted a connection within {timeout:?}; tried UDP addresses {addresses:?}"
     )]
     Unreachable { timeout: Duration, addresses: Vec<SocketAddr> },
-    /// From `position` on, the log differs from what a subscription has fetched or its caller has consumed.
+    /// `position` is of another history than the cluster has, so its consumer has seen ops that are lost.
     #[error(
-        "from position {position} on, the log differs from what was consumed; all disks were rolled back, or \
-         the cluster was restored"
+        "before position {position}, the log differs from what was consumed; all disks were rolled back, or \
+         the position is from another cluster or another restore"
     )]
     RolledBack { position: Position },
     /// Another [`LogWriter`](crate::LogWriter) has acquired the plain log.

@@ -8,7 +8,7 @@ use vsrlog_client_core::Reply;
 use vsrlog_format::types::{OpNumber, ReplicaId};
 
 use super::poller::{PollTarget, Poller, TimeLimit};
-use super::{Client, ClientError, RollbackCheck};
+use super::{Client, ClientError, StreamCursor};
 
 /// A read that [`Client::start_long_poll`] has started.
 #[must_use = "dropping a long poll cancels it"]
@@ -24,14 +24,14 @@ impl LongPoll {
         poll_fn(|context| self.poller.poll_reply(context, &self.poll_target)).await
     }
 
-    /// Like [`LongPoll::receive_reply`], for a read from the request position of `check`. Returns `None` if the stream
-    /// must start a new read, because that position has changed.
+    /// Like [`LongPoll::receive_reply`], for a read from the fetch position of `cursor`. Returns `None` if the stream
+    /// must start a new read.
     #[doc(hidden)]
     pub async fn receive_checked_reply(
         &mut self,
-        check: &mut RollbackCheck,
+        cursor: &mut StreamCursor,
     ) -> Result<Option<Reply>, ClientError> {
-        poll_fn(|context| check.poll_reply(context, &mut self.poller, &self.poll_target)).await
+        poll_fn(|context| cursor.poll_reply(context, &mut self.poller, &self.poll_target)).await
     }
 }
 

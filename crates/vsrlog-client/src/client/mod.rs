@@ -2,9 +2,11 @@
 
 mod coalescer;
 mod connector;
+mod cursor;
 mod driver;
 mod error;
 mod fetch_size;
+mod lineage;
 mod local_link;
 mod logged_request;
 mod long_poll;
@@ -12,8 +14,8 @@ mod membership;
 mod operator;
 mod passed_time;
 mod poller;
+mod position;
 mod process;
-mod rollback_check;
 mod runtime;
 mod subscription;
 mod typed;
@@ -37,17 +39,19 @@ use vsrlog_format::types::{OpNumber, ReplicaId, StateMachineName};
 
 pub use self::coalescer::{CoalescedCall, CoalescedReply, Coalescer, RequestEncoder};
 pub use self::connector::{ClientOptions, Connector};
+pub use self::cursor::StreamCursor;
 use self::driver::{CallKind, Driver};
 pub use self::error::ClientError;
+use self::lineage::TimelineCache;
 pub use self::local_link::LocalLink;
 pub use self::long_poll::LongPoll;
 pub(crate) use self::poller::PollTarget;
 use self::poller::{Poller, TimeLimit};
-pub use self::rollback_check::RollbackCheck;
+pub use self::position::{ParsePositionError, Position};
 use self::runtime::ClientRuntime;
 pub use self::runtime::Wait;
 pub(crate) use self::subscription::Source;
-pub use self::subscription::{Position, Record, Subscription};
+pub use self::subscription::{Record, Subscription};
 pub use self::typed::{TypedClient, TypedReply};
 pub use self::watch::{Event, Watch};
 use self::watch_hub::WatchHub;
@@ -74,6 +78,7 @@ struct DriverOwner {
     driver: Arc<Driver>,
     max_request_bytes: usize,
     watch_hub: WatchHub,
+    timeline_cache: TimelineCache,
 }
 
 impl Drop for DriverOwner {
@@ -229,9 +234,9 @@ impl Client {
     /// [`log_retention_mib`](crate::StorageConfig::log_retention_mib) before a replica's checkpoint.
     pub fn subscribe(&self, from: impl Into<Position>) -> Subscription {
         // An op has at most one request, so a position after that does not need the op, which may be trimmed.
-        let Position { op, index } = from.into();
-        let first_op = OpNumber(op.0.saturating_add(u64::from(index > 0)));
-        Subscription::new(self.clone(), Source::REQUESTS, first_op.into())
+        let from = from.into();
+        let start = if from.index > 0 { from.to_next_op() } else { from };
+        Subscription::new(self.clone(), Source::REQUESTS, start)
     }
 
     /// Asks `replica` for its status. This needs neither a session nor a quorum.

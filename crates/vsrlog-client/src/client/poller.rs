@@ -91,9 +91,16 @@ impl Poller {
         &self.client
     }
 
+    /// Makes the first poll ask `replica` first.
+    pub(super) fn with_preferred_replica(self, replica: Option<ReplicaId>) -> Self {
+        let last_responder =
+            replica.map(|replica| PollResponder { replica, transfer_duration: None });
+        Self { last_responder, ..self }
+    }
+
     /// Returns the sender of the reply that the last poll has ended with.
-    pub(super) fn find_responder(&self) -> Option<PollResponder> {
-        self.last_responder
+    pub(super) fn find_last_replica(&self) -> Option<ReplicaId> {
+        self.last_responder.map(|responder| responder.replica)
     }
 
     /// Returns the last known state of the pending poll.
@@ -139,7 +146,7 @@ impl Poller {
             op,
             target: self.target,
             is_subscription: self.time_limit == TimeLimit::Silence,
-            preferred_replica: self.last_responder.map(|responder| responder.replica),
+            preferred_replica: self.find_last_replica(),
             is_broadcast: self.refresh.is_some(),
             timeout: self.client.timeout,
         };

@@ -12,58 +12,14 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use vsrlog_client_core::{CallError, Execution, Reply};
+use vsrlog_client_core::{Execution, Reply};
 use vsrlog_executor::typed::EncodingError;
 use vsrlog_format::entry::{EntryKind, EntryRange};
-use vsrlog_format::types::{OpNumber, ReplicaId, Timestamp};
+use vsrlog_format::types::{ReplicaId, Timestamp};
 
 use super::fetch_size::FetchSize;
 use super::poller::{PollTarget, Poller, TimeLimit};
-use super::{Client, ClientError, RollbackCheck};
-
-/// The position of a record. Positions increase along the log, but are not consecutive.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Position {
-    /// The op that holds the record.
-    pub op: OpNumber,
-    /// The index among the records of that op.
-    pub index: u32,
-}
-
-impl Position {
-    /// Returns the position from which a subscription continues after the record at this one.
-    pub fn to_next(self) -> Self {
-        Self { index: self.index.saturating_add(1), ..self }
-    }
-
-    /// Returns the position after the gap that `error` names, if this one directly follows the last op
-    /// before that gap. Its consumer has then seen nothing that was lost.
-    fn skip_gap(self, error: ClientError) -> Result<Self, ClientError> {
-        match error {
-            ClientError::Call(CallError::LostHistory { restored_op, next_op, .. })
-                if self == (restored_op + 1).into() =>
-            {
-                Ok(next_op.into())
-            }
-            _ => Err(error),
-        }
-    }
-}
-
-impl From<OpNumber> for Position {
-    fn from(op: OpNumber) -> Self {
-        Self { op, index: 0 }
-    }
-}
-
-impl fmt::Display for Position {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}.{}", self.op, self.index)
-    }
-}
+use super::{Client, ClientError, Position, StreamCursor};
 
 /// A committed record of a `PlainLog`, or a committed request.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,8 +42,6 @@ pub(crate) struct Source {
     pub(crate) decode_reply: fn(Reply, &mut Vec<Record>) -> Result<Position, ClientError>,
     /// Whether a position stays valid when only ops without records are trimmed after it.
     pub(crate) skips_trimmed_ops: bool,
-    /// Whether a fetch may need the archive.
-    pub(crate) has_archived_records: bool,
 }
 
 impl Source {
@@ -95,7 +49,6 @@ impl Source {
         create_poll_target: |position, _| PollTarget::Entries { first_op: position.op },
         decode_reply: decode_requests,
         skips_trimmed_ops: false,
-        has_archived_records: false,
     };
 }
 
@@ -116,8 +69,8 @@ fn decode_requests(reply: Reply, records: &mut Vec<Record>) -> Result<Position, 
 /// Committed records in log order, each once, from any replica and across failovers.
 ///
 /// It waits without a limit while the log is idle. It fails with
-/// [`CallError::Trimmed`] if no replica that answers within the client's timeout retains its position,
-/// with [`CallError::LostHistory`] if a restore has discarded records before its position, with
+/// [`CallError::Trimmed`](crate::CallError::Trimmed) if no replica that answers within the client's timeout retains its position,
+/// with [`CallError::LostHistory`](crate::CallError::LostHistory) if a restore has discarded records before its position, with
 /// [`ClientError::RolledBack`] if a rollback of all disks has, and with a
 /// timeout if it gets neither records nor the report of an idle log within the client's timeout. An error
 /// or a cancelled call loses nothing: the next call continues at the same position, and with the same
@@ -128,11 +81,11 @@ fn decode_requests(reply: Reply, records: &mut Vec<Record>) -> Result<Position, 
 pub struct Subscription {
     poller: Poller,
     source: Source,
-    /// The position after the returned records, which a restore keeps if it keeps those.
-    consumed_position: Position,
     /// Has the position after the buffered records.
-    rollback_check: RollbackCheck,
+    cursor: StreamCursor,
     buffer: VecDeque<Record>,
+    /// The position of the last returned record.
+    returned_position: Option<Position>,
     fetch_size: FetchSize,
     /// Since when the consumer has waited for the current fetch.
     wait_start_time: Option<Instant>,
@@ -140,18 +93,12 @@ pub struct Subscription {
 
 impl Subscription {
     pub(crate) fn new(client: Client, source: Source, from: Position) -> Self {
-        let from = from.max(OpNumber(1).into());
-        let check = RollbackCheck::new(from);
         Self {
             poller: Poller::new(client, None, TimeLimit::Silence),
             source,
-            consumed_position: from,
-            rollback_check: if source.has_archived_records {
-                check.with_archived_items()
-            } else {
-                check
-            },
+            cursor: StreamCursor::new(from),
             buffer: VecDeque::new(),
+            returned_position: None,
             fetch_size: FetchSize::default(),
             wait_start_time: None,
         }
@@ -163,39 +110,24 @@ impl Subscription {
         Self { poller: Poller::new(client, Some(replica), TimeLimit::Silence), ..self }
     }
 
-    /// Skips the record at this new subscription's position, which the caller has consumed with `timestamp`.
-    ///
-    /// If the log has another record there, or none, each call fails with [`ClientError::RolledBack`]. That detects a
-    /// rollback of all disks, after which ops are used again. A trimmed record is not compared.
-    ///
-    /// # Panics
-    ///
-    /// If the subscription has already fetched records.
-    pub fn skip_consumed_record(mut self, timestamp: Timestamp) -> Self {
-        self.poller.cancel_poll();
-        // An op has at most one request.
-        self.rollback_check.skip_consumed_item(timestamp, !self.source.skips_trimmed_ops);
-        Self { consumed_position: self.rollback_check.get_covered_position(), ..self }
-    }
-
     /// Returns the position from which a new subscription would return the same records.
     pub fn get_position(&self) -> Position {
-        if self.source.skips_trimmed_ops {
-            return self.consumed_position;
-        }
-        self.get_next_position()
+        let Some(record) = self.buffer.front() else {
+            return match self.source.skips_trimmed_ops {
+                true => self.cursor.get_resume_position(),
+                false => self.cursor.get_fetch_position(),
+            };
+        };
+        // A restore keeps the position after the returned records if it keeps those.
+        (self.returned_position.filter(|_| self.source.skips_trimmed_ops))
+            .map_or(record.position, |position| record.position.min(position.to_next_op()))
     }
 
-    /// See [`RollbackCheck::watch_progress`].
+    /// See [`StreamCursor::watch_progress`].
     #[doc(hidden)]
     pub fn watch_progress(&mut self) -> impl Future<Output = ()> + Send + use<> {
-        let receiver = self.rollback_check.watch_progress();
+        let receiver = self.cursor.watch_progress();
         async { _ = receiver.await }
-    }
-
-    fn get_next_position(&self) -> Position {
-        let fetch_position = self.rollback_check.get_covered_position();
-        self.buffer.front().map_or(fetch_position, |record| record.position)
     }
 
     /// Waits for the next record.
@@ -206,7 +138,7 @@ impl Subscription {
     /// Waits for the next record, and returns it with all that were fetched together with it. The batch ends with
     /// the last record of an op.
     pub async fn next_batch(&mut self) -> Result<Vec<Record>, ClientError> {
-        while self.buffer.is_empty() || self.rollback_check.get_covered_position().index > 0 {
+        while self.buffer.is_empty() || self.cursor.get_fetch_position().index > 0 {
             poll_fn(|context| self.poll_fetch(context)).await?;
         }
         Ok(self.take_buffer())
@@ -222,7 +154,7 @@ impl Subscription {
 
     fn take_buffer(&mut self) -> Vec<Record> {
         let records = Vec::from(std::mem::take(&mut self.buffer));
-        self.update_consumed_position(records.last().expect("it is not empty").position.op);
+        self.returned_position = records.last().map(|record| record.position);
         records
     }
 
@@ -231,23 +163,18 @@ impl Subscription {
             ready!(self.poll_fetch(context))?;
         }
         let record = self.buffer.pop_front().expect("it is not empty");
-        self.update_consumed_position(record.position.op);
+        self.returned_position = Some(record.position);
         Poll::Ready(Ok(record))
-    }
-
-    /// `op` is that of the last returned record.
-    fn update_consumed_position(&mut self, op: OpNumber) {
-        self.consumed_position = self.get_next_position().min((op + 1).into());
     }
 
     /// Is ready after one reply, whose new records it appends to the buffer.
     fn poll_fetch(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ClientError>> {
         let Source { create_poll_target, decode_reply, .. } = self.source;
-        let check = &mut self.rollback_check;
-        let position = check.get_request_position();
+        let cursor = &mut self.cursor;
+        let position = cursor.get_fetch_position();
         let poll_target = create_poll_target(position, self.fetch_size.get_max_bytes());
         let wait_start_time = *self.wait_start_time.get_or_insert_with(Instant::now);
-        let reply = ready!(check.poll_reply(context, &mut self.poller, &poll_target))?;
+        let reply = ready!(cursor.poll_reply(context, &mut self.poller, &poll_target))?;
         self.wait_start_time = None;
         let Some(reply) = reply else { return Poll::Ready(Ok(())) };
         // A smaller fetch would not shorten the replica's part of the wait, such as a read of the archive.
@@ -255,37 +182,21 @@ impl Subscription {
         self.fetch_size
             .record_reply(reply.body.len(), wait_start_time.elapsed().min(transfer_duration));
         let mut records = Vec::new();
-        let end = match decode_reply(reply, &mut records) {
-            Ok(end) => end,
-            Err(error) => return Poll::Ready(check.skip_unreadable_items(error)),
-        };
-        check.accept_items(&mut records, |record| (record.position, record.timestamp), end)?;
+        let end = decode_reply(reply, &mut records)?;
+        cursor.accept_items(
+            &mut records,
+            end,
+            |record| record.position,
+            |record, position| record.position = position,
+        );
         if self.buffer.is_empty() {
             self.buffer = records.into();
         } else {
             self.buffer.extend(records);
         }
-        let position = check.get_request_position();
+        let position = cursor.get_fetch_position();
         self.poller.start_poll(&create_poll_target(position, self.fetch_size.get_max_bytes()));
         Poll::Ready(Ok(()))
-    }
-}
-
-impl Client {
-    /// Returns the position at which a consumer that has stored `position` continues: the same one, or
-    /// the first after a restore if it had consumed exactly the ops that were restored.
-    ///
-    /// Fails with [`CallError::LostHistory`] if the consumer has seen ops that this cluster does not
-    /// have. A [`Subscription`] does this by itself. It needs no quorum, and does not wait for `position`.
-    pub async fn resolve_position(
-        &self,
-        position: impl Into<Position>,
-    ) -> Result<Position, ClientError> {
-        let position = position.into();
-        let poll_target = PollTarget::CheckOp { op: position.op };
-        let mut poller = Poller::new(self.clone(), None, TimeLimit::Reply);
-        let result = poll_fn(|context| poller.poll_reply(context, &poll_target)).await;
-        result.map(|_| position).or_else(|error| position.skip_gap(error))
     }
 }
 

@@ -116,7 +116,7 @@ fn start_call<C>(
 async fn receive_output<T: Serialize + DeserializeOwned>(
     call: Result<impl Future<Output = Result<Reply, ClientError>>, ClientError>,
 ) -> CallResult<T> {
-    let Reply { op, body } = call?.await.map_err(ClientError::into_refusable_request_error)?;
+    let Reply { op, body, .. } = call?.await.map_err(ClientError::into_refusable_request_error)?;
     Ok(TypedReply { op, value: decode_output(&body)? })
 }
 

@@ -13,7 +13,7 @@ use vsrlog_executor::typed::EncodingError;
 use vsrlog_format::types::{OpNumber, Timestamp};
 
 use super::watch_hub::IdleWatch;
-use super::{Client, ClientError, LongPoll, Position, RollbackCheck};
+use super::{Client, ClientError, LongPoll, Position, StreamCursor};
 
 /// What a state machine has emitted.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,8 +39,12 @@ pub(super) struct EventBatch {
 }
 
 impl EventBatch {
-    pub(super) fn decode_reply(reply: Reply) -> Result<Self, ClientError> {
-        let convert_position = |(op, index)| Position { op, index };
+    /// Decodes the last reply of `cursor`, and moves that past its events.
+    pub(super) fn decode_reply(
+        reply: Reply,
+        cursor: &mut StreamCursor,
+    ) -> Result<Self, ClientError> {
+        let convert_position = |(op, index)| Position::new(op, index);
         let (events, next_position) = match decode_message(&reply.body) {
             Some(EventAnswer::Events { events, next_position }) => (events, next_position),
             Some(EventAnswer::Trimmed { first_op }) => {
@@ -58,7 +62,14 @@ impl EventBatch {
             value: event.value.into(),
         });
         let end = next_position.map_or((reply.op + 1).into(), convert_position);
-        Ok(Self { events: events.collect(), end, is_complete: next_position.is_none() })
+        let mut events = events.collect();
+        cursor.accept_items(
+            &mut events,
+            end,
+            |event: &Event| event.position,
+            |event, position| event.position = position,
+        );
+        Ok(Self { events, end: cursor.get_fetch_position(), is_complete: next_position.is_none() })
     }
 }
 
@@ -81,7 +92,7 @@ pub struct Watch {
     /// The first op after the ops that a restore or a formation has skipped, if the watch starts there.
     gap_end_op: Option<OpNumber>,
     /// Has the position after the buffered events.
-    rollback_check: RollbackCheck,
+    cursor: StreamCursor,
     buffer: VecDeque<Event>,
     poll: Option<LongPoll>,
     idle_watch: Option<IdleWatch>,
@@ -92,12 +103,11 @@ impl Client {
     ///
     /// To follow a state without a gap, read it, and watch from the op after that of the answer.
     pub fn watch_events(&self, prefix: impl AsRef<[u8]>, from: impl Into<Position>) -> Watch {
-        let from = from.into().max(OpNumber(1).into());
         Watch {
             client: self.clone(),
             prefix: Bytes::copy_from_slice(prefix.as_ref()),
             gap_end_op: None,
-            rollback_check: RollbackCheck::new(from),
+            cursor: StreamCursor::new(from.into()),
             buffer: VecDeque::new(),
             poll: None,
             idle_watch: None,
@@ -114,47 +124,30 @@ impl Watch {
             }
             self.client.owner.driver.process.check_process(Execution::NotExecuted)?;
             if let Some(idle_watch) = &mut self.idle_watch {
-                let (position, may_be_rolled_back) = idle_watch.wait_for_position().await;
-                self.rollback_check.skip_positions_before(position);
-                if may_be_rolled_back {
-                    self.rollback_check.rewind_stream();
-                }
+                self.cursor.skip_positions_before(idle_watch.wait_for_position().await);
                 self.idle_watch = None;
             }
             self.fetch_events().await?;
         }
     }
 
-    /// Skips the event at this new watch's position, which the caller has consumed with `timestamp`. It detects a rollback
-    /// of all disks as [`Subscription::skip_consumed_record`](super::Subscription::skip_consumed_record) does.
-    ///
-    /// # Panics
-    ///
-    /// If the watch has already fetched events.
-    pub fn skip_consumed_event(mut self, timestamp: Timestamp) -> Self {
-        self.rollback_check.skip_consumed_item(timestamp, false);
-        Self { poll: None, idle_watch: None, ..self }
-    }
-
     /// Returns the position from which a new watch would return the same events.
     pub fn get_position(&self) -> Position {
         let idle_position = self.idle_watch.as_ref().and_then(IdleWatch::find_position);
-        let next_position =
-            self.rollback_check.get_covered_position().max(idle_position.unwrap_or_default());
+        let next_position = idle_position.unwrap_or_default().max(self.cursor.get_fetch_position());
         self.buffer.front().map_or(next_position, |event| event.position)
     }
 
     async fn fetch_events(&mut self) -> Result<(), ClientError> {
-        let check = &mut self.rollback_check;
-        let from = check.get_request_position();
+        let cursor = &mut self.cursor;
+        let from = cursor.get_fetch_position();
         // The replica answers at once, also if the op of `from` does not exist yet.
-        let follows_op =
-            from.index == 0 && self.gap_end_op != Some(from.op) && !check.is_comparing();
+        let follows_op = from.index == 0 && self.gap_end_op != Some(from.op);
         let min_op = if follows_op { from.op - 1 } else { from.op };
         let poll = (self.poll).get_or_insert_with(|| {
             self.client.start_long_poll(None, min_op, encode_query(from, &self.prefix, false))
         });
-        let result = poll.receive_checked_reply(check).await;
+        let result = poll.receive_checked_reply(cursor).await;
         // The answer may still be arriving.
         if !matches!(result, Err(ClientError::Call(CallError::Timeout { .. }))) {
             self.poll = None;
@@ -167,14 +160,14 @@ impl Watch {
             return Ok(());
         }
         let Some(reply) = result? else { return Ok(()) };
-        let EventBatch { mut events, end, is_complete } = match EventBatch::decode_reply(reply) {
-            Ok(batch) => batch,
-            Err(error) => return check.skip_unreadable_items(error),
-        };
-        check.accept_items(&mut events, |event| (event.position, event.timestamp), end)?;
+        let EventBatch { events, is_complete, .. } = EventBatch::decode_reply(reply, cursor)?;
         self.buffer = events.into();
-        if is_complete && !check.is_comparing() {
-            self.idle_watch = Some(IdleWatch::register(&self.client, self.prefix.clone(), check));
+        if is_complete {
+            self.idle_watch = Some(IdleWatch::register(
+                &self.client,
+                self.prefix.clone(),
+                cursor.get_fetch_position(),
+            ));
         }
         Ok(())
     }

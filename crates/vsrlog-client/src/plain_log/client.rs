@@ -38,7 +38,6 @@ const RECORDS: Source = Source {
     },
     decode_reply: decode_records,
     skips_trimmed_ops: true,
-    has_archived_records: true,
 };
 
 /// A session with a cluster that runs a `PlainLog`. Clones share the session.
@@ -107,7 +106,7 @@ impl LogClient {
     /// Like [`LogClient::append_batch`], but only if the last record that was appended is at `expected_last`, or for
     /// `None` if there has been none. Otherwise it fails with [`ClientError::PositionMismatch`].
     ///
-    /// Repeating a call with an unknown outcome never appends twice. The size limit is 16 bytes lower.
+    /// Repeating a call with an unknown outcome never appends twice. The size limit is 32 bytes lower.
     pub fn append_after(
         &self,
         expected_last: Option<Position>,
@@ -233,7 +232,11 @@ impl Future for Append {
         let mut result =
             result.map_err(ClientError::into_refusable_request_error).and_then(|reply| {
                 decode_success(&reply.body)?;
-                Ok(Position { op: reply.op, index: reply.first_index as u32 })
+                Ok(Position {
+                    op: reply.op,
+                    index: reply.first_index as u32,
+                    timeline: reply.timeline,
+                })
             });
         if let (Err(ClientError::PositionMismatch { last }), Some(last_index)) =
             (&mut result, &self.last_index)
@@ -267,7 +270,7 @@ fn decode_records(reply: Reply, records: &mut Vec<Record>) -> Result<Position, C
     // Without a frame, no op up to the applied one has a record.
     let mut position = Position::from(reply.op);
     while let Some(mut frame) = Frame::take_from(&mut frames) {
-        position = Position { op: frame.op, index: std::mem::take(&mut first_index) };
+        position = Position::new(frame.op, std::mem::take(&mut first_index));
         while let Some(body) = take_record(&mut frame.records) {
             let (timestamp, body) = (frame.timestamp, reply.body.slice_ref(body));
             records.push(Record { position, timestamp, body });

@@ -178,7 +178,7 @@ impl<'a> LocatedRecord<'a> {
         *bytes = remainder;
         let (op, index) = (OpNumber(u64::from_le_bytes(*op)), u32::from_le_bytes(*index));
         let timestamp = Timestamp(u64::from_le_bytes(*timestamp));
-        Some(Self { position: Position { op, index }, timestamp, body })
+        Some(Self { position: Position::new(op, index), timestamp, body })
     }
 }
 
@@ -201,7 +201,7 @@ impl<'a> Frame<'a> {
             [] => self.timestamp.0 as u32,
             _ => std::iter::from_fn(|| take_record(&mut self.records)).count() as u32,
         };
-        Position { op: self.op, index }
+        Position::new(self.op, index)
     }
 
     pub fn append_to(&self, bytes: &mut Vec<u8>) {

@@ -8,11 +8,13 @@ use vsrlog_checkpoint::checkpoint::{
     CheckpointDescriptor, CheckpointError, CheckpointJob, ChunkId, Manifest,
 };
 use vsrlog_checkpoint::history_store::HistoryRoot;
+use vsrlog_format::entry::LogHead;
 use vsrlog_format::entry::{Body, Entry, EntryRange};
 use vsrlog_format::message::{Message, ReplyMark};
 use vsrlog_format::op_gaps::OpGaps;
 use vsrlog_format::quorum::Membership;
 use vsrlog_format::session::SessionSummary;
+use vsrlog_format::timeline::TimelineId;
 use vsrlog_format::types::{
     Checksum, ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, Timestamp, View,
 };
@@ -163,6 +165,8 @@ pub enum ExecutorEvent {
     RestoreBegan,
     /// A `Reconfigure` entry with this membership was applied, or a checkpoint after it restored.
     MembershipApplied(Membership),
+    /// A `ViewStart` entry was applied, or a checkpoint restored. Precedes the `Applied` that includes this head.
+    ViewApplied(LogHead, TimelineId),
     /// The checkpoint that is being restored has these gaps.
     OpGapsLoaded(OpGaps),
     /// A checkpoint was finished or restored, and the chunks of earlier ones are no longer read.

@@ -294,6 +294,7 @@ impl<S: StateMachine> Executor<S> {
             }
             ExecutorCommand::Restore(ref descriptor) => {
                 self.restore_state(descriptor, emit)?;
+                emit(self.state.report_view(self.state.applied));
                 self.report_adopted(emit);
                 self.report_pending_timer(emit);
                 emit(self.state.report_applied());
@@ -369,6 +370,10 @@ impl<S: StateMachine> Executor<S> {
                 self.state.history_budget_bytes = parameters.history_budget_bytes;
                 time_steps.grace_period_ms = parameters.clock_jump_grace_ms;
                 self.state.view_start_op = header.op;
+                if !parameters.timeline.is_none() {
+                    self.state.timelines.push_timeline(original_op, parameters.timeline);
+                }
+                emit(self.state.report_view(header.to_head()));
             }
             EntryBody::Register(registration) => {
                 if header.session != SessionId(0) {
@@ -479,6 +484,7 @@ impl<S: StateMachine> Executor<S> {
             running_time: Duration::from_nanos(self.state.running_ns),
             version: self.state.version.max(INITIAL_VERSION),
             format: self.state.format,
+            timeline: self.state.timelines.get_timeline(OpNumber(u64::MAX)),
             history_budget_bytes: self.state.history_budget_bytes,
             time_steps: self.state.time_steps,
             op_gaps: self.context_op_gaps,

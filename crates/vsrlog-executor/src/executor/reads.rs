@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use vsrlog_checkpoint::checkpoint::{CheckpointError, ChunkStore};
 use vsrlog_format::entry::{Body, MAX_PAYLOAD_SIZE};
 use vsrlog_format::message::{Payload, ReadReply, Rejection, RejectionReason};
+use vsrlog_format::timeline::TimelineId;
 use vsrlog_format::types::{ConnectionId, OpNumber, SessionId};
 
 use super::replies::ClientSender;
@@ -72,6 +73,7 @@ pub(super) struct ReadRoute {
     query_bytes: usize,
     /// The last op of the state that answers.
     op: OpNumber,
+    timeline: TimelineId,
 }
 
 impl ReadRoute {
@@ -80,12 +82,14 @@ impl ReadRoute {
         result: Result<Vec<u8>, RejectionReason>,
         emit: &mut impl FnMut(ExecutorOutput),
     ) {
-        let Self { read_id, op, .. } = *self;
+        let Self { read_id, op, timeline, .. } = *self;
         let reject =
             |reason| Payload::Rejection(Rejection { reason, session: SessionId(0), id: read_id });
         let payload = match result {
             Ok(answer) if answer.len() > MAX_PAYLOAD_SIZE => reject(RejectionReason::ReadTooLarge),
-            Ok(answer) => Payload::ReadReply(ReadReply { read_id, op }, Body::new(answer)),
+            Ok(answer) => {
+                Payload::ReadReply(ReadReply::new(read_id, op, timeline), Body::new(answer))
+            }
             Err(reason) => reject(reason),
         };
         emit(self.sender.address_payload(self.connection, payload));
@@ -170,7 +174,8 @@ impl<S: StateMachine> Executor<S> {
         query: &[u8],
     ) -> ReadRoute {
         let (sender, op) = (self.get_client_sender(), self.state.applied.op);
-        ReadRoute { sender, connection, read_id, query_bytes: query.len(), op }
+        let timeline = self.state.get_timeline(op);
+        ReadRoute { sender, connection, read_id, query_bytes: query.len(), op, timeline }
     }
 
     pub(super) fn answer_read(
@@ -179,6 +184,10 @@ impl<S: StateMachine> Executor<S> {
         query: &[u8],
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), CheckpointError> {
+        if let Some(answer) = self.state.timelines.answer_query(query) {
+            route.send_result(Ok(answer), emit);
+            return Ok(());
+        }
         let Some(job) = self.state_machine.defer_read(query, &self.checkpoint)? else {
             self.state_machine.prefetch_query(query, &self.checkpoint)?;
             route.send_result(Ok(self.state_machine.read(query)), emit);

@@ -14,17 +14,20 @@ use vsrlog_format::types::{
 
 use super::{Executor, ExecutorOutput, Retry};
 
-fn create_reply(
-    session: SessionId,
-    number: RequestNumber,
-    op: OpNumber,
-    request_checksum: u64,
-    body: &Bytes,
-) -> Payload {
-    Payload::Reply(Reply { session, number, op, request_checksum }, Body::new(body.clone()))
-}
-
 impl<S> Executor<S> {
+    fn create_reply(
+        &self,
+        session: SessionId,
+        number: RequestNumber,
+        op: OpNumber,
+        request_checksum: u64,
+        body: &Bytes,
+    ) -> Payload {
+        let timeline = self.state.get_timeline(op);
+        let reply = Reply { session, number, op, request_checksum, timeline, reserved: [0; _] };
+        Payload::Reply(reply, Body::new(body.clone()))
+    }
+
     /// Returns the client that waits here for the request at `op`, whose session belongs to `owner`.
     pub(super) fn take_route(
         &mut self,
@@ -49,7 +52,7 @@ impl<S> Executor<S> {
         emit: &mut impl FnMut(ExecutorOutput),
     ) {
         let EntryHeader { session, request_number: number, op, .. } = *header;
-        let payload = create_reply(session, number, op, request_checksum, body);
+        let payload = self.create_reply(session, number, op, request_checksum, body);
         emit(self.address_payload(connection, payload));
     }
 
@@ -69,7 +72,7 @@ impl<S> Executor<S> {
         let payload = match sessions.find_request(session, number) {
             RequestState::NotExecuted => return false,
             RequestState::Executed(&RetainedReply(op, request_checksum, ref body)) => {
-                create_reply(session, number, op, request_checksum, body)
+                self.create_reply(session, number, op, request_checksum, body)
             }
             RequestState::ReplyDropped(last_number, chain) => {
                 Payload::ReplyUnavailable(ReplyUnavailable { session, number, last_number, chain })

@@ -9,6 +9,7 @@ use vsrlog_format::message::ReplyMark;
 use vsrlog_format::op_gaps::OpGaps;
 use vsrlog_format::quorum::Membership;
 use vsrlog_format::session::{FirstFormatTable, SessionTable};
+use vsrlog_format::timeline::{TimelineId, Timelines};
 use vsrlog_format::types::{Checksum, OpNumber};
 use vsrlog_value::encode_value;
 
@@ -33,6 +34,8 @@ pub(super) struct ExecutorState {
     /// That of the last `ViewStart` entry.
     pub(super) format: u32,
     pub(super) op_gaps: OpGaps,
+    #[serde(skip_serializing_if = "Timelines::is_empty")]
+    pub(super) timelines: Timelines,
     /// Whether the checkpoint stands for the state machine's initial state, and has none of its data.
     /// Only the restore of a backup without a checkpoint writes such a one.
     pub(super) is_initial: bool,
@@ -85,6 +88,16 @@ impl ExecutorState {
         let state = Self { sessions: self.sessions.clone_without_replies(), ..self.clone() };
         let bytes = encode_value(&state, Vec::new()).map_err(CheckpointError::from_cause)?;
         Ok(Checksum::compute(&bytes).to_u64())
+    }
+
+    /// Returns the timeline of the entry at `stored_op`.
+    pub(super) fn get_timeline(&self, stored_op: OpNumber) -> TimelineId {
+        self.timelines.get_timeline(self.op_gaps.to_original_op(stored_op))
+    }
+
+    /// Reports that the applied entry with `head` is of the last applied view.
+    pub(super) fn report_view(&self, head: LogHead) -> ExecutorOutput {
+        ExecutorOutput::Event(ExecutorEvent::ViewApplied(head, self.get_timeline(head.op)))
     }
 
     pub(super) fn report_applied(&self) -> ExecutorOutput {

@@ -6,6 +6,7 @@ use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::{EntryPoints, HEADER_SIZE, define_wire_struct};
 use crate::session::RequestChain;
+use crate::timeline::TimelineId;
 use crate::types::{
     Checksum, Instant, OpNumber, RegistrationNonce, ReplicaId, ReplicaSet, RequestNumber, SessionId,
 };
@@ -177,6 +178,10 @@ define_wire_struct! {
         /// The low half of the checksum of the request that executed. A client whose request has
         /// another checksum shares its session with a clone, and must not use the reply.
         request_checksum: u64,
+        /// The timeline of `op`.
+        timeline: TimelineId,
+        /// Zero.
+        reserved: [u8; 4],
     }
 }
 
@@ -225,6 +230,17 @@ define_wire_struct! {
         read_id: u64,
         /// The last op that was applied before the read.
         op: OpNumber,
+        /// The timeline of `op`, if the replica has applied its start.
+        timeline: TimelineId,
+        /// Zero.
+        reserved: [u8; 4],
+    }
+}
+
+impl ReadReply {
+    /// Returns the fields for these values.
+    pub fn new(read_id: u64, op: OpNumber, timeline: TimelineId) -> Self {
+        Self { read_id, op, timeline, reserved: [0; _] }
     }
 }
 
@@ -241,7 +257,7 @@ define_wire_struct! {
 
 define_wire_struct! {
     /// Asks a verified replica for committed entries. The replica waits briefly for `first_op`, and
-    /// answers with `Entries`: a [`ReadReply`] with its commit number, and at least that entry.
+    /// answers with `Entries`: a [`ReadReply`] with a committed op that covers them, and at least that entry.
     RequestEntries {
         /// Chosen by the client.
         read_id: u64,

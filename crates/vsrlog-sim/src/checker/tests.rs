@@ -317,7 +317,7 @@ fn execute_calls(history: &mut HistoryChecker, calls: &[CallId]) -> Option<Reply
     for (op, &call) in (1..).map(OpNumber).zip(calls) {
         let body = state_machine
             .apply(&ApplyContext::new(op, Timestamp(0)), &encode_call(call, Default::default()));
-        reply = Some(Reply { op, body: body.into() });
+        reply = Some(Reply::new(op, body));
     }
     state_machine
         .executions

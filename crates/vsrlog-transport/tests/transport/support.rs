@@ -268,13 +268,23 @@ pub(crate) fn create_request(number: u32, size: usize) -> Message {
 }
 
 pub(crate) fn create_response(number: u32, size: usize) -> Message {
-    let reply =
-        vsrlog_format::message::ReadReply { read_id: number.into(), op: Default::default() };
+    let reply = vsrlog_format::message::ReadReply::new(
+        number.into(),
+        Default::default(),
+        Default::default(),
+    );
     create_message(number, Payload::ReadReply(reply, create_body(number, size)))
 }
 
 pub(crate) fn create_reply(number: u32, size: usize) -> Message {
     let (session, op) = Default::default();
-    let reply = Reply { session, number: RequestNumber(number.into()), op, request_checksum: 0 };
+    let reply = Reply {
+        session,
+        number: RequestNumber(number.into()),
+        op,
+        request_checksum: 0,
+        timeline: Default::default(),
+        reserved: [0; _],
+    };
     create_message(number, Payload::Reply(reply, create_body(number, size)))
 }

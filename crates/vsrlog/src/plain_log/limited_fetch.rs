@@ -79,7 +79,7 @@ mod tests {
             (5, 1, 70, (1, false, vec![(5, 2), (7, 3)])),
             (5, u32::MAX, usize::MAX, (0, false, vec![(7, 3)])),
         ] {
-            let from = Position { op: OpNumber(op), index };
+            let from = Position::new(OpNumber(op), index);
             let reply = encode_limited_frames(&frames, from, max_bytes);
 
             let Some((Response::Frames { first_index, is_truncated }, mut payload)) =

@@ -12,7 +12,8 @@ use std::sync::{Arc, Mutex};
 use serde::{Deserialize, Serialize};
 use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 use vsrlog_executor::state_machine::{ApplyContext, ReadJob, StateMachine, StoredData};
-use vsrlog_format::format::{FIRST_FORMAT, FOURTH_FORMAT, SIXTH_FORMAT};
+use vsrlog_format::format::{FIRST_FORMAT, FOURTH_FORMAT, SEVENTH_FORMAT, SIXTH_FORMAT};
+use vsrlog_format::timeline::TimelineId;
 use vsrlog_format::types::{OpNumber, Timestamp};
 
 use super::blocks::{Block, NANOSECONDS_PER_MS, compose_key, read_block, write_blocks};
@@ -51,6 +52,8 @@ pub struct PlainLog {
     last_timestamp_ms: u64,
     /// The number of records of `summary.last_op`, from the fourth format on.
     last_record_count: Option<u32>,
+    /// The timeline of `summary.last_op`, from the seventh format on.
+    last_timeline: TimelineId,
     /// The last op of the last removed span, from the fourth format on. A fetch up to it fails without a read.
     removed_op: Option<OpNumber>,
     /// The last op in a captured block.
@@ -89,6 +92,8 @@ struct StoredState {
     fence: Option<Fence>,
     #[serde(default, skip_serializing_if = "Offsets::is_empty")]
     offsets: Offsets,
+    #[serde(default, skip_serializing_if = "TimelineId::is_none")]
+    last_timeline: TimelineId,
 }
 
 /// Decodes `request` as the releases with `format` did.
@@ -147,6 +152,9 @@ impl PlainLog {
             .append_to(&mut self.open_frames);
         self.summary.last_op = context.op;
         self.last_record_count = (context.format >= FOURTH_FORMAT).then_some(record_count as u32);
+        if context.format >= SEVENTH_FORMAT {
+            self.last_timeline = context.timeline;
+        }
         self.last_timestamp_ms = context.timestamp.0 / NANOSECONDS_PER_MS;
         let (last_op, last_timestamp_ms) = (context.op, self.last_timestamp_ms);
         let mut span = Span { last_op, last_timestamp_ms, duration_ms: 0, size_bytes: size as u64 };
@@ -229,13 +237,17 @@ impl PlainLog {
 
     /// Returns the position after the last record, or the end of its op if an earlier format has appended it.
     fn get_end(&self) -> Position {
-        Position { op: self.summary.last_op, index: self.last_record_count.unwrap_or(u32::MAX) }
+        Position::new(self.summary.last_op, self.last_record_count.unwrap_or(u32::MAX))
     }
 
     /// The index is 0 if an earlier format has appended the record. The client then converts it.
     fn find_last_position(&self) -> Option<Position> {
         let (op, record_count) = (self.summary.last_op, self.last_record_count.unwrap_or(1));
-        (op > OpNumber(0)).then(|| Position { op, index: record_count - 1 })
+        (op > OpNumber(0)).then(|| Position {
+            op,
+            index: record_count - 1,
+            timeline: self.last_timeline,
+        })
     }
 
     /// Returns whether the request of `context` names the last record with `expected`.
@@ -245,6 +257,7 @@ impl PlainLog {
             ..position
         };
         expected.map(resolve_position) == self.find_last_position()
+            && expected.is_none_or(|position| position.timeline.matches(self.last_timeline))
     }
 
     /// Returns the op whose block answers a fetch from `position`, unless a record from there on is known to be removed.
@@ -495,9 +508,17 @@ impl StateMachine for PlainLog {
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
         self.seal_block();
-        let Self { summary, last_record_count, removed_op, fence, .. } = *self;
+        let Self { summary, last_record_count, removed_op, fence, last_timeline, .. } = *self;
         let (spans, offsets) = (self.spans.to_vec(), self.offsets.clone());
-        let state = StoredState { summary, spans, last_record_count, removed_op, fence, offsets };
+        let state = StoredState {
+            summary,
+            spans,
+            last_record_count,
+            removed_op,
+            fence,
+            offsets,
+            last_timeline,
+        };
         let first_index = self.count_blocks_through(self.captured_op);
         let new_blocks: Vec<Block> = self.blocks.range(first_index..).cloned().collect();
         self.captured_op = self.summary.last_op;
@@ -526,20 +547,35 @@ impl StateMachine for PlainLog {
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        let StoredState { summary, spans, last_record_count, removed_op, fence, offsets } =
-            if checkpoint.has_first_format_value() {
-                let summary: Summary = checkpoint.read_value()?;
-                let spans =
-                    list_first_format_spans(checkpoint, summary.trimmed_op, summary.last_op)?;
-                let (last_record_count, removed_op, fence, offsets) = Default::default();
-                StoredState { summary, spans, last_record_count, removed_op, fence, offsets }
-            } else {
-                checkpoint.read_value()?
-            };
+        let StoredState {
+            summary,
+            spans,
+            last_record_count,
+            removed_op,
+            fence,
+            offsets,
+            last_timeline,
+        } = if checkpoint.has_first_format_value() {
+            let summary: Summary = checkpoint.read_value()?;
+            let spans = list_first_format_spans(checkpoint, summary.trimmed_op, summary.last_op)?;
+            let (last_record_count, removed_op, fence, offsets, last_timeline) = Default::default();
+            StoredState {
+                summary,
+                spans,
+                last_record_count,
+                removed_op,
+                fence,
+                offsets,
+                last_timeline,
+            }
+        } else {
+            checkpoint.read_value()?
+        };
         let (captured_op, stored_op) = (summary.last_op, summary.last_op);
         *self = Self {
             summary,
             last_record_count,
+            last_timeline,
             removed_op,
             captured_op,
             captured_spans: spans.clone(),

@@ -213,12 +213,12 @@ fn fetch_fails_exactly_if_a_record_from_its_position_on_is_removed() {
                         &Request::Append,
                         &create_record(op, 0).repeat(count as usize),
                     );
-                    positions.extend((0..count).map(|index| Position { op, index }));
+                    positions.extend((0..count).map(|index| Position::new(op, index)));
                 }
             }
             let first_op = driver.get_bounds().first_op;
             for number in 4..4 * (driver.op.0 + 2) {
-                let position = Position { op: OpNumber(number / 4), index: number as u32 % 4 };
+                let position = Position::new(OpNumber(number / 4), number as u32 % 4);
                 let reply = driver.fetch_frames(position);
                 let (response, mut frames) = decode_message(&reply).unwrap();
                 let is_removed =
@@ -334,7 +334,7 @@ fn limited_fetches_read_a_stored_block_whole_only_once() {
         let sizes = [0, 9, 700, 4092, 9000].into_iter().cycle().take(record_count);
         let records: Vec<_> = sizes.flat_map(|size| create_record(op, size)).collect();
         driver.apply_request(&Request::Append, &records);
-        positions.extend((0..=record_count as u32).map(|index| Position { op, index }));
+        positions.extend((0..=record_count as u32).map(|index| Position::new(op, index)));
     }
     // The block has no record from the last position on.
     positions.pop();

@@ -195,11 +195,11 @@ impl<S: StateMachine> Run<S> {
             let reply = self.apply_request(&context, &request)?;
             find_output_error(&reply).map_or(Ok(()), Err)?;
             workload.check_state(&self.state_machine);
-            workload.record_reply(&request, Ok(Reply { op: context.op, body: reply.clone() }));
+            workload.record_reply(&request, Ok(Reply::new(context.op, reply.clone())));
             let query = Bytes::from(workload.create_query(&mut self.rng));
             let answer = self.answer_query(&query)?;
             find_output_error(&answer).map_or(Ok(()), Err)?;
-            workload.record_answer(&query, Ok(Reply { op: context.op, body: answer.clone() }));
+            workload.record_answer(&query, Ok(Reply::new(context.op, answer.clone())));
             let mut checkpoint_root = None;
             if self.rng.usize(..CHECKPOINT_PERIOD) == 0 {
                 let snapshot = self.capture_state(&context);

@@ -239,7 +239,7 @@ async fn large_op_arrives_in_parts_and_only_a_partial_batch_ends_within_it() {
     assert_eq!(subscription.get_position(), last.position.to_next());
     cluster.stop_all_replicas().unwrap();
     cluster.start_stopped_replicas().unwrap();
-    let resumed = log.subscribe(last.position).skip_consumed_record(last.timestamp);
+    let resumed = log.subscribe(last.position.to_next());
     for mut subscription in [log.subscribe(subscription.get_position()), resumed, subscription] {
         let positions = receive_records(&mut subscription, records.len()..RECORD_COUNT).await;
         assert_eq!(positions.last(), Some(&Position { index: RECORD_COUNT as u32 - 1, ..first }));

@@ -112,7 +112,7 @@ async fn bounded_reads_match_a_model_in_memory_on_disk_and_after_a_trim() {
         let batch =
             Vec::from_iter(indexes.clone().map(|index| vec![index as u8; rng.usize(..=max_size)]));
         let op = log.append_batch(&batch).await.unwrap().op;
-        model.extend(indexes.map(|index| Position { op, index }).zip(batch));
+        model.extend(indexes.map(|index| Position::new(op, index)).zip(batch));
         if round % 50 == 49 {
             let first_op = model[model.len() / 2].0.op;
             operator.trim(first_op).await.unwrap();

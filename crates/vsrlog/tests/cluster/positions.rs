@@ -1,5 +1,6 @@
 //! Ops, subscriptions and reads of a cluster that was restored.
 
+mod histories;
 mod rollbacks;
 
 use std::path::Path;
@@ -308,9 +309,7 @@ async fn consumed_record_from_before_a_rollback_of_all_disks_is_an_error() {
     cluster.start_stopped_replicas().unwrap();
     let log = LogClient::new(cluster.connect_operator().await.unwrap());
     while log.append("new").await.unwrap() <= lost.position {}
-    let resume = |record: &vsrlog::Record| {
-        log.subscribe(record.position).skip_consumed_record(record.timestamp)
-    };
+    let resume = |record: &vsrlog::Record| log.subscribe(record.position.to_next());
 
     for mut subscription in [resume(&lost), open_subscription] {
         for _ in 0..2 {

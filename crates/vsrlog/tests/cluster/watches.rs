@@ -81,7 +81,7 @@ async fn each_watch_gets_its_events_once_and_in_order_across_failovers() {
             _ => (0..key_count).map(&mut create_key).collect(),
         };
         let op = client.submit(&keys).await.unwrap().op;
-        expected.extend((0..).map(|index| Position { op, index }).zip(keys));
+        expected.extend((0..).map(|index| Position::new(op, index)).zip(keys));
         if index % 50 == 25 {
             cluster.stop_primary().unwrap();
             cluster.start_stopped_replicas().unwrap();

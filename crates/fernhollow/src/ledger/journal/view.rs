@@ -82,6 +82,7 @@ pub(in crate::ledger) fn resolve_records(
         let (record, extras) = full_record;
         let is_first_format = record.op <= first_format_last_op;
         ExportedTransfer {
+            timeline: vsrlog::TimelineId::NONE,
             op: OpNumber(record.op),
             item_index: record.item_index.into(),
             timestamp_ns: record.timestamp_ns,

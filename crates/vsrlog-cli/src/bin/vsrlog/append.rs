@@ -16,13 +16,12 @@ use vsrlog::{Execution, LogClient, LogWriter, Position};
 use vsrlog_cli::{ClientArguments, Interrupted, watch_stop_signals};
 
 use crate::json;
-use crate::tail::parse_position;
 
 const NOT_RELEASED: &str =
     "the log may refuse other appends until another `append --fence` has ended";
 const READ_BYTES: usize = 64 << 10;
 /// The reads that may wait while a batch is in flight.
-const MAX_QUEUED_READ_COUNT: usize = 16;
+const MAX_QUEUED_READ_COUNT: usize = 32;
 /// What a record adds to the size of a batch.
 const RECORD_OVERHEAD_BYTES: usize = 4;
 /// See [`LogClient::append_after`].
@@ -68,8 +67,8 @@ enum Condition {
 }
 
 fn parse_condition(text: &str) -> Result<Condition, &'static str> {
-    let position = (text != "none").then(|| parse_position(text)).transpose();
-    position.map(Condition::LastPosition).map_err(|_| "expected OP.INDEX or none")
+    let position = (text != "none").then(|| text.parse()).transpose();
+    position.map(Condition::LastPosition).map_err(|_| "expected a position or none")
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {

@@ -17,6 +17,7 @@ struct OutputLine<'a> {
     text: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     base64: Option<String>,
+    position: String,
 }
 
 /// Other fields are ignored, so that one log's output is another's input.
@@ -34,6 +35,7 @@ pub(crate) fn write_record(output: &mut impl Write, record: &Record) -> std::io:
         time: vsrlog_cli::format_timestamp(record.timestamp),
         text,
         base64: text.is_none().then(|| BASE64_STANDARD.encode(&record.body)),
+        position: record.position.to_string(),
     };
     serde_json::to_writer(&mut *output, &line)?;
     output.write_all(b"\n")

@@ -6,14 +6,12 @@ use anyhow::Context;
 use vsrlog::{LogClient, Position};
 use vsrlog_cli::ClientArguments;
 
-use crate::tail::parse_position;
-
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The consumer's name [default: list the position and the name of each].
     consumer: Option<String>,
-    /// Store this op, or this position OP.INDEX.
-    #[arg(long, value_name = "POSITION", requires = "consumer", value_parser = parse_position)]
+    /// Store this op, or this position.
+    #[arg(long, value_name = "POSITION", requires = "consumer")]
     set: Option<Position>,
     /// Delete the offset.
     #[arg(long, requires = "consumer", conflicts_with = "set")]

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use vsrlog::{LogClient, Position};
 use vsrlog_cli::ClientArguments;
 
-use crate::tail::{OutputFormat, parse_position, write_record};
+use crate::tail::{OutputFormat, write_record};
 
 /// About the size of the records of one read, as estimated from the previous read.
 const PAGE_BYTES: usize = 4 << 20;
@@ -14,8 +14,7 @@ const MAX_PAGE_RECORD_COUNT: usize = 4096;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// An op, or OP.INDEX. Without --count, a record must have exactly this position.
-    #[arg(value_parser = parse_position)]
+    /// An op or a position. Without --count, a record must have exactly this position.
     position: Position,
     /// Print up to COUNT records at or after the position.
     #[arg(long, short = 'n')]

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::io::{self, BufWriter, Write};
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
 use vsrlog::{CallError, Client, ClientError};
@@ -16,14 +15,14 @@ use crate::json;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// Start at this op, or at the position OP.INDEX [default: the first record].
-    #[arg(long, value_name = "POSITION", value_parser = parse_position)]
+    /// Start at this op or position [default: the first record].
+    #[arg(long, value_name = "POSITION", group = "start")]
     from: Option<Position>,
-    /// Skip the record at --from, which was consumed with this `time` of --json. Fail if a rollback has removed it.
-    #[arg(long, value_name = "TIME", requires = "from", value_parser = humantime::parse_rfc3339)]
-    consumed_time: Option<SystemTime>,
+    /// Start after the record with this `position` of --json, or after the whole op if it has no index. Fail if that record is lost.
+    #[arg(long, value_name = "POSITION", group = "start", value_parser = vsrlog_cli::parse_next_position)]
+    after: Option<Position>,
     /// Start with the last COUNT records.
-    #[arg(long, short = 'n', value_name = "COUNT", conflicts_with = "from")]
+    #[arg(long, short = 'n', value_name = "COUNT", group = "start")]
     last: Option<usize>,
     /// Continue with new records until Ctrl-C, also across an outage.
     #[arg(long, short)]
@@ -70,12 +69,13 @@ async fn print_records(
     mut output: impl Write,
 ) -> anyhow::Result<()> {
     let log = LogClient::new(client.clone());
-    let subscribe = |op: OpNumber| match arguments.replica {
-        Some(replica) => log.subscribe(op).with_replica(ReplicaId(replica)),
-        None => log.subscribe(op),
+    let subscribe = |start: Position| match arguments.replica {
+        Some(replica) => log.subscribe(start).with_replica(ReplicaId(replica)),
+        None => log.subscribe(start),
     };
+    let from = arguments.from.or(arguments.after);
     let mut last_records = None;
-    let mut start = match (arguments.last, arguments.from) {
+    let mut start = match (arguments.last, from) {
         (Some(count), _) => {
             let mut records = find_last_records(client, subscribe, bounds, count)
                 .await
@@ -87,24 +87,19 @@ async fn print_records(
             last_records.insert(records).get_start()
         }
         (None, Some(position)) => {
-            let next = arguments.consumed_time.map_or(position, |_| position.to_next());
-            let next = client.resolve_position(next).await?.max(OpNumber(1).into());
-            if let Some(time) = arguments.consumed_time.filter(|_| position.op >= bounds.first_op) {
-                let reader = RangeReader::new(subscribe(position.op), bounds.last_op);
-                check_consumed_record(reader, position, time).await?;
-            }
+            let next = client.resolve_position(position).await?.max(OpNumber(1).into());
             if next.op < bounds.first_op {
                 log.check_retention(next).await?;
             }
-            next.max(bounds.first_op.into())
+            Position::from(bounds.first_op).max(next)
         }
         (None, None) => bounds.first_op.into(),
     };
     let last_op = last_records.as_ref().map_or(bounds, |records| records.bounds).last_op;
     let mut end_op = if arguments.follow { OpNumber(u64::MAX) } else { last_op };
     // From the start of the op, because the wait for a record after its last would never end.
-    let mut reader = RangeReader::new(subscribe(start.op), end_op);
-    let mut may_advance_start = arguments.from.is_none();
+    let mut reader = RangeReader::new(subscribe(Position { index: 0, ..start }), end_op);
+    let mut may_advance_start = from.is_none();
     let mut has_warned = false;
     loop {
         let records = match reader.read_batch().await {
@@ -122,7 +117,7 @@ async fn print_records(
                 } else if !arguments.follow {
                     end_op = log.get_bounds().await?.last_op;
                 }
-                reader = RangeReader::new(subscribe(first_op), end_op);
+                reader = RangeReader::new(subscribe(first_op.into()), end_op);
                 continue;
             }
             // The trim may have removed only the records of the first op that precede `start`.
@@ -130,7 +125,7 @@ async fn print_records(
                 if reader.subscription.get_position() < start =>
             {
                 log.check_retention(start).await?;
-                reader = RangeReader::new(subscribe(first_op), end_op);
+                reader = RangeReader::new(subscribe(first_op.into()), end_op);
                 continue;
             }
             Err(error) if arguments.follow && report_outage(&error) => continue,
@@ -144,26 +139,6 @@ async fn print_records(
             output.flush()
         })?;
     }
-}
-
-/// Fails unless `reader` has a record at `position` whose timestamp is `time`, to the microsecond.
-async fn check_consumed_record(
-    mut reader: RangeReader,
-    position: Position,
-    time: SystemTime,
-) -> anyhow::Result<()> {
-    let expected = (position, time.duration_since(UNIX_EPOCH)?.as_micros());
-    let records = loop {
-        let records = reader.read_batch().await?.unwrap_or_default();
-        if records.is_empty() || reader.subscription.get_position() > position {
-            break records;
-        }
-    };
-    let has_record = records
-        .iter()
-        .any(|record| (record.position, u128::from(record.timestamp.0 / 1_000)) == expected);
-    anyhow::ensure!(has_record, ClientError::RolledBack { position });
-    Ok(())
 }
 
 /// The records of a subscription up to `end_op`, which is the op of a record or is never reached.
@@ -209,18 +184,18 @@ impl LastRecords {
     async fn update_bounds(
         &mut self,
         log: &LogClient,
-        subscribe: impl Fn(OpNumber) -> Subscription,
+        subscribe: impl Fn(Position) -> Subscription,
     ) -> Result<(), ClientError> {
         let Self { count, bounds, positions } = self;
         let previous_last_op = bounds.last_op;
         *bounds = log.get_bounds().await?;
         // A restore may have skipped the op after `previous_last_op`.
-        let subscription = subscribe(previous_last_op.max(bounds.first_op));
+        let subscription = subscribe(previous_last_op.max(bounds.first_op).into());
         let mut reader = RangeReader::new(subscription, bounds.last_op);
         while let Some(result) = reader.read_batch().await.transpose() {
             if let Err(ClientError::Call(CallError::Trimmed { first_op })) = result {
                 bounds.first_op = first_op;
-                reader = RangeReader::new(subscribe(first_op), bounds.last_op);
+                reader = RangeReader::new(subscribe(first_op.into()), bounds.last_op);
                 continue;
             }
             let batch_positions = result?.into_iter().map(|record| record.position);
@@ -235,7 +210,7 @@ impl LastRecords {
 /// Finds the last `count` records within `bounds` that are still retained.
 async fn find_last_records(
     client: &Client,
-    subscribe: impl Fn(OpNumber) -> Subscription,
+    subscribe: impl Fn(Position) -> Subscription,
     mut bounds: LogBounds,
     count: usize,
 ) -> Result<LastRecords, ClientError> {
@@ -251,7 +226,7 @@ async fn find_last_records(
 /// suffixes of doubling length.
 async fn list_last_positions(
     client: &Client,
-    subscribe: impl Fn(OpNumber) -> Subscription,
+    subscribe: impl Fn(Position) -> Subscription,
     bounds: LogBounds,
     count: usize,
 ) -> Result<VecDeque<Position>, ClientError> {
@@ -266,7 +241,7 @@ async fn list_last_positions(
             }
             result => result?,
         };
-        let mut reader = RangeReader::new(subscribe(first_op), bounds.last_op);
+        let mut reader = RangeReader::new(subscribe(first_op.into()), bounds.last_op);
         let mut positions = VecDeque::new();
         while let Some(records) = reader.read_batch().await? {
             positions.extend(records.iter().map(|record| record.position));
@@ -302,14 +277,6 @@ pub(crate) fn write_record(
         );
     }
     output.write_all(&[delimiter])
-}
-
-pub(crate) fn parse_position(text: &str) -> Result<Position, &'static str> {
-    let (op, index) = text.split_once('.').unwrap_or((text, "0"));
-    let position = op.parse().ok().zip(index.parse().ok());
-    position
-        .map(|(op, index)| Position { op: OpNumber(op), index })
-        .ok_or("expected OP or OP.INDEX")
 }
 
 #[cfg(test)]

@@ -23,7 +23,10 @@ impl LogClient {
         let may_be_lost = match &result {
             // An op that has a record is of this cluster's history.
             Ok(records) => records.first().is_none_or(|record| record.position.op != start.op),
-            Err(error) => matches!(error, ClientError::Call(CallError::Trimmed { .. })),
+            Err(error) => matches!(
+                error,
+                ClientError::Call(CallError::Trimmed { .. }) | ClientError::RolledBack { .. }
+            ),
         };
         if may_be_lost {
             self.client.resolve_position(start).await?;
@@ -41,7 +44,7 @@ impl LogClient {
     }
 }
 
-/// Like [`LogClient::read_records`], but does not check whether `start` is of this cluster's history.
+/// Like [`LogClient::read_records`], but does not check whether a restore has skipped the op of `start`.
 pub(super) async fn read_records(
     client: &Client,
     start: Position,
@@ -51,7 +54,10 @@ pub(super) async fn read_records(
     while let Some(from) = next_position.filter(|_| records.len() < max_count) {
         let max_count = u32::try_from(max_count - records.len()).unwrap_or(u32::MAX);
         let query = encode_message(&Query::Read { from, max_count }, &[]);
-        let reply = client.read(query).await?.body;
+        let reply = client.read(query).await?;
+        let Some(lineage) = client.find_lineage(&reply).await? else { continue };
+        lineage.check_position(from)?;
+        let reply = reply.body;
         let Some((response @ (Response::Records { .. } | Response::TruncatedRecords), mut payload)) =
             decode_message(&reply)
         else {
@@ -59,10 +65,11 @@ pub(super) async fn read_records(
         };
         while let Some(record) = LocatedRecord::take_from(&mut payload) {
             let LocatedRecord { position, timestamp, body } = record;
+            let position = lineage.identify_position(position);
             records.push(Record { position, timestamp, body: reply.slice_ref(body) });
         }
         next_position = match response {
-            Response::Records { next_op } => next_op.map(Position::from),
+            Response::Records { next_op } => next_op.map(|op| lineage.identify_position(op.into())),
             _ => records.last().map(|record| record.position.to_next()),
         };
     }

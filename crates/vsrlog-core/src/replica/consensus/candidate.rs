@@ -12,6 +12,7 @@ use vsrlog_format::format::{CURRENT_FORMAT, ViewParameters};
 use vsrlog_format::history::ViewHistory;
 use vsrlog_format::message::{DoViewChange, Payload, RecoveryState, StartView, VoteConfirmation};
 use vsrlog_format::quorum::VoteSummary;
+use vsrlog_format::timeline::TimelineId;
 use vsrlog_format::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 use crate::replica::action::TraceEvent;
@@ -333,6 +334,11 @@ impl Replica {
         let parameters = ViewParameters {
             history_budget_bytes: self.config.history_budget_bytes,
             format: CURRENT_FORMAT,
+            timeline: TimelineId::generate(
+                self.boot_id,
+                self.consensus.get_membership().get_epoch(),
+                self.consensus.get_view(),
+            ),
             resets_reply_checksum: head.op.0 > 0
                 && self.state.get_determinism().can_reset_reply_checksum(),
             clock_jump_grace_ms: self.config.clock_jump_grace_ms,

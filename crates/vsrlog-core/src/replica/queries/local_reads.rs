@@ -14,6 +14,7 @@ use vsrlog_format::entry::{Body, EntryRange};
 use vsrlog_format::message::{CheckOp, LostHistory, RecoveryState, StaleRead};
 use vsrlog_format::message::{LogTrimmed, Payload, ReadReply, RejectionReason, RequestEntries};
 use vsrlog_format::op_gaps::{OpGap, OpGaps};
+use vsrlog_format::timeline::TimelineId;
 use vsrlog_format::types::{ConnectionId, Instant, OpNumber, SessionId};
 
 use crate::replica::action::Actions;
@@ -142,7 +143,8 @@ impl Queries {
                 self.handle_request_entries(context, actions, state, connection, request);
             }
             Some(_) => {
-                let reply = ReadReply { read_id, op: context.consensus.get_commit() };
+                let reply =
+                    ReadReply::new(read_id, context.consensus.get_commit(), TimelineId::NONE);
                 context.send_to_client(
                     actions,
                     connection,
@@ -194,12 +196,8 @@ impl Queries {
             if state.get_replay_check().is_finished() {
                 self.execute_stale_reads(&context.to_read_only(), actions, state);
             }
-            self.send_cached_entries(
-                &context.to_read_only(),
-                actions,
-                state,
-                context.consensus.get_commit(),
-            );
+            let (last_op, _) = state.get_apply_feed().get_identified_op(&context.to_read_only());
+            self.send_cached_entries(&context.to_read_only(), actions, state, last_op);
             self.start_subscriber_read(context, actions, state);
         } else if state.get_required_log().has_preserved_log() {
             // The state transfer may need the space that only the end of the import frees.
@@ -391,8 +389,16 @@ impl Queries {
         poll: &Poll,
         entries: EntryRange,
     ) {
-        let reply = ReadReply { read_id: poll.read_id, op: context.consensus.get_commit() };
-        assert!(entries.get_last_op() <= reply.op);
+        let commit = context.consensus.get_commit();
+        assert!(entries.get_last_op() <= commit);
+        let (op, timeline) = state.get_apply_feed().get_identified_op(context);
+        // Only the entries that an import needs are served before the start of their view is applied.
+        let (op, timeline, entries) = match entries.slice_ops(poll.op, op) {
+            Some(entries) => (op, timeline, entries),
+            None => (commit, TimelineId::NONE, entries),
+        };
+        let op = state.find_op_gaps().map_or(op, |gaps| gaps.to_original_op(op));
+        let reply = ReadReply::new(poll.read_id, op, timeline);
         let entries = state
             .find_op_gaps()
             .iter()

@@ -14,7 +14,9 @@ use crate::data_directories::copy_directory;
 use crate::fixture::create_directory;
 use crate::watches::{emit_event, start_emitter};
 
-fn copy_disks<S: StateMachine + Send + 'static>(cluster: &mut TestCluster<S>) -> TempDir {
+pub(super) fn copy_disks<S: StateMachine + Send + 'static>(
+    cluster: &mut TestCluster<S>,
+) -> TempDir {
     let copies = create_directory();
     cluster.stop_all_replicas().unwrap();
     for id in cluster.get_config().iter_replica_ids() {
@@ -24,7 +26,7 @@ fn copy_disks<S: StateMachine + Send + 'static>(cluster: &mut TestCluster<S>) ->
     copies
 }
 
-fn roll_back_disks<S: StateMachine + Send + 'static>(
+pub(super) fn roll_back_disks<S: StateMachine + Send + 'static>(
     cluster: &mut TestCluster<S>,
     copies: &TempDir,
 ) {
@@ -101,7 +103,7 @@ async fn subscriptions_react_although_the_log_stays_shorter() {
     roll_back_disks(&mut cluster, &copies);
 
     let new_log = connect_log(&cluster).await;
-    let resumed = new_log.get_client().subscribe(position).skip_consumed_record(lost.timestamp);
+    let resumed = new_log.get_client().subscribe(lost.position.to_next());
     for mut subscription in [requests, resumed] {
         let result = receive_record(&mut subscription).await;
         assert!(matches!(result, Err(ClientError::RolledBack { .. })), "{result:?}");
@@ -123,12 +125,13 @@ async fn reply_to_a_cancelled_wait_does_not_vouch_for_a_later_connection() {
     roll_back_disks(&mut cluster, &copies);
     let new_log = connect_log(&cluster).await;
     while new_log.append("new").await.unwrap() <= position {}
-    receive_record(&mut log.subscribe(position).with_replica(replica)).await.unwrap();
+    receive_record(&mut log.subscribe(position.op).with_replica(replica)).await.unwrap();
 
-    if !is_delivered {
-        assert_eq!(receive_record(&mut subscription).await.unwrap(), "lost");
+    let mut result = receive_record(&mut subscription).await;
+    // The client may discard the reply from before the rollback.
+    if !is_delivered && matches!(&result, Ok(body) if body == "lost") {
+        result = receive_record(&mut subscription).await;
     }
-    let result = receive_record(&mut subscription).await;
     assert!(matches!(result, Err(ClientError::RolledBack { .. })), "{result:?}");
 }
 
@@ -158,8 +161,7 @@ async fn idle_watches_skip_no_event_at_a_reused_op() {
         }
 
         assert_eq!(receive_event(&mut unharmed).await.unwrap(), "a/new");
-        let resumed =
-            new_client.watch_events("b/", lost.position).skip_consumed_event(lost.timestamp);
+        let resumed = new_client.watch_events("b/", lost.position.to_next());
         for mut watch in [harmed, resumed] {
             let result = receive_event(&mut watch).await;
             assert!(matches!(result, Err(ClientError::RolledBack { .. })), "{result:?}");
