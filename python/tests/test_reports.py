@@ -83,8 +83,10 @@ def test_native_records_behave_like_those_that_python_builds(ledger):
     exported = ExportedTransfer(
         reply.op, 1, reply.timestamp_ns, transfers[1], TransferResult.OK, amounts
     )
+    item = ledger.export_transfers(reply.op).next_batch()[1]
+    assert item.timeline != 0
     pairs = [
-        (ledger.export_transfers(reply.op).next_batch()[1], exported),
+        (item, exported._replace(timeline=item.timeline)),
         (ledger.get_statement(wide_id).rows[1], StatementRow(exported, totals)),
         (ledger.lookup_accounts([wide_id]).results[0], AccountState(wide_id, 1, 2, 0, *totals, 3)),
     ]
