@@ -14,11 +14,6 @@ mod load;
 mod metrics;
 mod monitor;
 mod placement;
-
-pub(crate) fn has_experiment(name: &str) -> bool {
-    std::env::var("EXPERIMENT_HARNESS").unwrap_or_default().contains(name)
-}
-
 pub mod plot;
 mod processors;
 pub mod records;

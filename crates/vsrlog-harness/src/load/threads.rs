@@ -38,9 +38,6 @@ impl ClientThreads {
             let cores = cores.to_vec();
             builder.spawn(move || {
                 pin_current_thread(&cores);
-                if crate::has_experiment("classes") && !cores.is_empty() {
-                    vsrlog::resources::ThreadClass::Compute.assign_current_thread();
-                }
                 runtime.block_on(stop_signal)
             })?;
             Ok((handle, stop_sender))
