@@ -14,8 +14,19 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
+use vsrlog::resources::ThreadClass;
 
 use crate::placement::pin_current_thread;
+
+/// Restricts the calling thread to `cores`, which it shares with the emulator, and gives it a `class` that the
+/// emulator's threads preempt. Without `cores` the replicas would preempt it too, so nothing changes.
+/// See `journal/harness-noise.md`.
+pub(super) fn place_current_thread(cores: &[usize], class: ThreadClass) {
+    pin_current_thread(cores);
+    if !cores.is_empty() {
+        class.assign_current_thread();
+    }
+}
 
 /// Single-threaded runtimes, which stop when this is dropped.
 pub(crate) struct ClientThreads {
@@ -37,7 +48,7 @@ impl ClientThreads {
             let builder = std::thread::Builder::new().name(format!("clients-{index}"));
             let cores = cores.to_vec();
             builder.spawn(move || {
-                pin_current_thread(&cores);
+                place_current_thread(&cores, ThreadClass::Compute);
                 runtime.block_on(stop_signal)
             })?;
             Ok((handle, stop_sender))
