@@ -8,7 +8,7 @@ for each crossing. The generator also sends 0.065 ms late at the median. Both co
 ## Options
 
 `million` for 5 s with 500,000 accounts and `--directory /dev/shm`, on a dedicated 32-vCPU machine. The variants alternated in three rounds, every run was verified, and steal was at most 0.06 cores.
-Commit `PLAN_COMMIT` has the switches and the script.
+Commit `41d271d8` has the switches and the script.
 
 | Variant | p50 (ms) | p99 (ms) | Emulator's lateness at p99 (µs) | Generator's lateness at p50 (µs) |
 |---|---|---|---|---|
@@ -33,5 +33,5 @@ The harness is part of the binary, and cannot drive replicas of another wire ver
 
 ```sh
 git checkout 0230f188
-git cherry-pick CLASS_COMMIT
+git cherry-pick 22f6d0bd
 ```

@@ -10,7 +10,7 @@ It was to be kept only if it survived every fault that the two ordered writes su
 
 ## The prototype
 
-Commit `COPY_COMMIT` has it. The copy is a repair record in the next block, written by a second thread. Its header has the new head, as a marker's does, so recovery and the format are unchanged.
+Commit `14033160` has it. The copy is a repair record in the next block, written by a second thread. Its header has the new head, as a marker's does, so recovery and the format are unchanged.
 
 It applies only to records of one sector, with up to 184 bytes of body. With a larger copy, a valid header beside an incomplete body is either a torn write or later damage.
 Discarding it loses a record that is damaged in both copies, which the marker reports today. Keeping it stops the cluster after a power loss, as in `caveats-8`.
@@ -48,7 +48,7 @@ All figures are from a dedicated 32-vCPU machine, with alternating variants. A l
 | Record and copy in parallel | 0.95, 0.98, 0.87 | 1.44, 1.43, 1.32 |
 | No marker at all, which is the bound | 0.69, 0.71, 0.67 | 1.02, 1.01, 1.06 |
 
-The writes by themselves, as the median in ms of 400 commits. The writers share one device, and `experiments/sync-marker.c` in commit `PLAN_COMMIT` is the program.
+The writes by themselves, as the median in ms of 400 commits. The writers share one device, and `experiments/sync-marker.c` in commit `41d271d8` is the program.
 
 | Writers and record | Ordered | Two threads | Two asynchronous writes | Two writes, then one flush | No marker |
 |---|---|---|---|---|---|
@@ -57,7 +57,7 @@ The writes by themselves, as the median in ms of 400 commits. The writers share 
 | 1, 368 KiB | 0.39 | 0.38 | 0.38 | 0.40 | 0.24 |
 | 6, 368 KiB | 1.12 | 1.58 | 1.50 | 1.51 | 0.83 |
 
-The guess that parallel writes cost as much as one was wrong: they save 40% to 60% of the marker's time. **For a full batch a copy gains nothing, and on a shared disk it loses 0.4 ms,** because it doubles the bytes.
+The guess that parallel writes cost as much as one was wrong: for small records they save about 40% to 60% of the marker's time. **For a full batch a copy gains nothing, and on a shared disk it loses 0.4 ms,** because it doubles the bytes.
 
 ## What stands in the way
 
