@@ -1,7 +1,7 @@
 //! The threads of a node, which all of its groups share. Nothing here knows the protocol.
 //!
 //! A group owns no thread. Its protocol is a task of an [`EventLoop`], each of its workers is an async task on the
-//! [`Scheduler`](scheduler::Scheduler) of its [`Role`], and its parallel work goes through a [`LimitedPool`].
+//! [`Scheduler`] of its [`Role`], and its parallel work goes through a [`LimitedPool`].
 //! `journal/node-runtime.md` has the alternatives.
 
 mod event_loop;
