@@ -159,7 +159,7 @@ fn dry_run_predicts_the_result_file_and_changes_nothing() {
     }
     let status =
         cluster.run_client(&format!("import status rent --csv --result-file {}", path.display()));
-    assert_eq!(status, "state,rows,paid,paid_sum,waiting\nstopped,8,3,80,0\n");
+    assert_eq!(status, "state,rows,paid,paid_sum,waiting\nended,8,3,80,0\n");
     assert!(
         read_results()[..8].iter().zip(&results).all(|(stored, cells)| stored[2..] == cells[2..])
     );

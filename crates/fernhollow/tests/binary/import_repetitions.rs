@@ -239,7 +239,7 @@ fn import_ends_without_its_command_and_across_a_restart_of_the_cluster() {
     (0..3).for_each(|replica| processes.start_replica(replica).unwrap());
 
     wait_until("the import has ended", || {
-        cluster.run_client("import status rent").contains("stopped").then_some(())
+        cluster.run_client("import status rent").contains("(ended)").then_some(())
     });
     assert_eq!(cluster.get_balance("3"), ROW_COUNT as i128);
     assert!(cluster.import_file(ARGUMENTS, content).contains("Imported 0 rows; 200000 were"));
@@ -263,7 +263,7 @@ fn running_import_refuses_another_file_until_it_is_cancelled() {
         "from,to,amount\n1,4,1\n",
         "another file with this --name is running",
     );
-    assert!(cluster.run_client("import cancel rent").contains("is stopped"));
+    assert!(cluster.run_client("import cancel rent").contains("(ended)"));
     let paid_count = cluster.get_balance("3");
 
     let error = String::from_utf8(process.resume_to_end().stderr).unwrap();

@@ -223,9 +223,9 @@ fn check_existence(JobName(name): JobName<'_>, status: JobStatus) -> anyhow::Res
 
 fn print_status(arguments: &NameArguments, status: JobStatus) -> anyhow::Result<()> {
     let JobStatus { row_count, remaining_count, paid, .. } = status;
-    let state = if remaining_count > 0 { "running" } else { "stopped" };
+    let state = if remaining_count > 0 { "running" } else { "ended" };
     let text = format!(
-        "Import {:?} is {state}: {} of {row_count} rows are paid, with the sum {}, and {remaining_count} are waiting",
+        "Import {:?} ({state}): {} of {row_count} rows are paid, with the sum {}, and {remaining_count} are waiting",
         arguments.name, paid.row_count, paid.amount_sum
     );
     let cells = [
