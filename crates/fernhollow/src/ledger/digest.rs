@@ -3,15 +3,10 @@
 //! It is linear in the totals, so a transfer updates it without reading anything else, and it is a sum
 //! over accounts, so it does not depend on their order in any table.
 
+pub(super) use crate::records::mix_bits;
+
 const DEBIT_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
 const CREDIT_FACTOR: u64 = 0xc2b2_ae3d_27d4_eb4f;
-
-/// The finalizer of SplitMix64.
-pub(super) fn mix_bits(value: u64) -> u64 {
-    let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ value >> 31
-}
 
 /// Returns what creating an account adds to the digest.
 pub(super) fn compute_account_term(id: u128) -> u64 {

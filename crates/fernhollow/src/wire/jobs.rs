@@ -3,15 +3,14 @@
 //! A client stages rows in an *upload*, which pays nothing. A commit verifies the upload, and starts a *run* of the job with
 //! a given name. The ledger then executes the rows by itself, and stores each result under the row's index.
 
-use twox_hash::XxHash3_128;
-use zerocopy::{FromBytes, IntoBytes, Unalign};
+use zerocopy::{FromBytes, Unalign};
 
 use super::history::decode_single_item;
 use super::{
     Operation, PackedTransfers, ReplyError, RequestHeader, compute_max_batch_size,
     decode_reply_body, decode_transfer_request, encode_request, encode_transfers,
 };
-use crate::records::{Transfer, compose_generated_id, define_records};
+use crate::records::{Transfer, compose_generated_id, define_records, mix_bits};
 use crate::results::{Refusal, TransferResult};
 
 /// A staged part, and a step of a run, have only rows with the same `index / PAGE_ROW_COUNT`. That bounds the time for
@@ -60,11 +59,12 @@ impl JobRow {
 define_records! {
     /// Describes a set of rows, whatever the order in which they were added.
     RowDigest {
-        /// The sum of the 128-bit XXH3 hashes of their transfers, each with its row's index as the id.
+        /// The sum of the hashes of their transfers, each with its row's index as the id. It detects accidents,
+        /// and is not cryptographic.
         content_hash: u128,
         /// The sum of their amounts.
         amount_sum: u128,
-        /// The sum of the low halves of the same hashes of `index + 2^32 * ignored_hash`, as a u64.
+        /// The sum of the hashes of `index + 2^32 * ignored_hash`, as a u64.
         ignored_hash: u64,
         /// Their number.
         row_count: u64,
@@ -133,10 +133,15 @@ impl RowDigest {
     /// Adds `row` to the set.
     pub fn add_row(&mut self, row: &JobRow) {
         let content = Transfer { id: row.index.into(), ..row.transfer };
+        // XXH3's 128-bit hash of inputs this short took a third of a step's time.
+        let words: [u64; 14] = zerocopy::transmute!(content);
+        let mix_word =
+            |(low, high), word| (mix_bits(low ^ word), mix_bits(u64::wrapping_add(high, word)));
+        let (low, high) = words.into_iter().fold((1, 2), mix_word);
         self.content_hash =
-            self.content_hash.wrapping_add(XxHash3_128::oneshot(content.as_bytes()));
-        let ignored_hash = XxHash3_128::oneshot([row.index, row.ignored_hash].as_bytes());
-        self.ignored_hash = self.ignored_hash.wrapping_add(ignored_hash as u64);
+            self.content_hash.wrapping_add(u128::from(high) << 64 | u128::from(low));
+        let ignored_word = u64::from(row.ignored_hash) << 32 | u64::from(row.index);
+        self.ignored_hash = self.ignored_hash.wrapping_add(mix_bits(ignored_word));
         self.amount_sum += u128::from(row.transfer.amount);
         self.row_count += 1;
     }
