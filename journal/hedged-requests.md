@@ -1,6 +1,6 @@
 # Hedged requests and ratings of entry points
 
-**This design is built and tested in the simulator, but it is not part of the product.** It solves the case for which it was made, and it makes four scenarios worse.
+**This design is built and tested in the simulator, but it is not part of the product.** It solves `intermittent_backup`, but it makes three scenarios worse, and perhaps a fourth.
 
 ## Problem
 
