@@ -55,19 +55,18 @@ impl RobustMutex {
         Ok(Self(mapping))
     }
 
-    /// Runs `function` while this thread holds the mutex. Its argument says whether the previous owner has died.
-    pub(super) fn run_locked(self, function: impl FnOnce(bool)) -> io::Result<()> {
-        // A locked mutex is linked into a list of its thread, so a panic must not unmap it.
-        let mapping = std::mem::ManuallyDrop::new(self.0);
-        let mutex = mapping.as_mut_ptr().cast();
-        // SAFETY: the mapping holds an initialized mutex, and stays valid while that is locked.
-        let code = unsafe { libc::pthread_mutex_lock(mutex) };
-        let has_owner_died = code == libc::EOWNERDEAD;
-        check_result(if has_owner_died { 0 } else { code })?;
-        function(has_owner_died);
-        // SAFETY: this thread has locked the mutex.
-        check_result(unsafe { libc::pthread_mutex_unlock(mutex) })?;
-        drop(std::mem::ManuallyDrop::into_inner(mapping));
-        Ok(())
+    /// Locks the mutex until this thread ends, or returns true once its owner has died. Every waiter learns of that.
+    pub(super) fn lock_until_exit(self) -> io::Result<bool> {
+        // A locked mutex is linked into a list of its thread, so it is never unmapped.
+        let mutex = std::mem::ManuallyDrop::new(self.0).as_mut_ptr().cast();
+        // SAFETY: the mapping holds an initialized mutex, and stays valid.
+        match unsafe { libc::pthread_mutex_lock(mutex) } {
+            libc::EOWNERDEAD => {
+                // SAFETY: this thread has locked the mutex. Without `pthread_mutex_consistent`, it becomes unrecoverable.
+                check_result(unsafe { libc::pthread_mutex_unlock(mutex) }).map(|()| true)
+            }
+            libc::ENOTRECOVERABLE => Ok(true),
+            code => check_result(code).map(|()| false),
+        }
     }
 }
