@@ -55,8 +55,9 @@ three runs.
 
 ## Not done
 
-- **The first kill of each run had the longest gap.** The cause is not known. The gaps suggest one or two turns of 20 ms, which a candidate waits
-  for each better one.
+- **The first kill of each run had the longest gap.** I guessed that a candidate waited for a better one, but an independent test found the harness:
+  the first notices made the emulator open its 256th descriptor, and the kernel stalled it to grow the table. With the table grown in advance, the
+  first gap on a loaded machine fell from 46 to 64 ms to 30 to 40 ms, like the later ones. The emulator now does that, which is the harness's gain.
 - **A new primary still admits requests only after it has applied its `ViewStart`,** which costs 5 to 7 ms, and two of the eight serial writes on slow
   disks. The uncommitted entries give the sessions' request numbers, but admission also relies on the applied state for the format, the version,
   the memory estimate, timers and the checkpoint schedule.

@@ -86,7 +86,12 @@ fn reserve_descriptors(config: &EmulatorConfig) -> Result<usize, EmulatorError> 
     let fixed_count = replica_count * replica_count
         + config.thread_count * (config.zone_count * replica_count + DESCRIPTORS_PER_THREAD);
     let free_count = maximum.map_or(usize::MAX, |count| count as usize).saturating_sub(fixed_count);
-    Ok(config.max_flow_count.min(free_count))
+    let flow_count = config.max_flow_count.min(free_count);
+    // Growing the table of descriptors later would stall every thread that opens a socket for tens of milliseconds.
+    // Without a free descriptor at that index, the table is already large.
+    let last_index = i32::try_from(fixed_count + flow_count - 1).unwrap_or(i32::MAX);
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), last_index);
+    Ok(flow_count)
 }
 
 fn bind_routes(config: &EmulatorConfig) -> std::io::Result<(Vec<Vec<Route>>, RouteAddresses)> {
