@@ -157,35 +157,6 @@ fn entries_in_the_pipeline_count_towards_the_interval() {
     assert!(count_longest_interval(&cluster) <= INTERVAL_ENTRY_COUNT + OVERRUN_ENTRY_COUNT / 2);
 }
 
-#[test]
-fn interval_follows_the_rate_up_to_its_bound() {
-    let (mut cluster, client) = start_with_protocol(ProtocolConfig {
-        checkpoint_interval_bytes: INTERVAL_ENTRY_COUNT * ENTRY_SIZE,
-        max_checkpoint_interval_factor: 4,
-        ..Default::default()
-    });
-    // Returns the percentages of the configured interval that all replicas pass through.
-    let mut run_requests = |request_count, pause_ms| {
-        let mut percentages = Vec::new();
-        for _ in 0..request_count {
-            cluster.commit_request(client);
-            cluster.run_for(Duration::from_millis(pause_ms));
-            let sizes = ALL.map(|replica| cluster.get_checkpoint_demand(replica).interval_bytes);
-            let range = sizes.map(|size| 100 * size / (INTERVAL_ENTRY_COUNT * ENTRY_SIZE));
-            percentages.extend(range.iter().all(|&other| other == range[0]).then_some(range[0]));
-        }
-        percentages.dedup();
-        percentages
-    };
-
-    assert_eq!(run_requests(350, 25), [100]);
-    let percentages = run_requests(2_500, 1);
-    assert!(percentages.windows(2).all(|pair| pair[1] <= pair[0] * 13 / 10), "{percentages:?}");
-    assert_eq!(percentages.last(), Some(&400));
-    assert_eq!(run_requests(900, 25).last(), Some(&100));
-    assert!((400..410).contains(&count_longest_interval(&cluster)));
-}
-
 /// Returns a budget for two spans of `entry_count` entries between checkpoints.
 fn create_budget(entry_count: usize) -> MemoryBudget {
     let max_unsaved_bytes = (2 * entry_count * ENTRY_SIZE) as u64 * UNSAVED_BYTES_PER_ENTRY_BYTE;

@@ -123,7 +123,6 @@ impl<'a> StartContext<'a> {
             protocol_config.executable_id = *validator_id::EXECUTABLE_CHECKSUM;
         }
         config.storage.apply_to(&mut protocol_config);
-        protocol_config.max_checkpoint_interval_factor = select_interval_factor(config);
         protocol_config.history_budget_bytes =
             config.archive.as_ref().map(|config| config.local_budget_mib << 20);
         let disk_load = Arc::new(DiskLoad::default());
@@ -256,15 +255,4 @@ pub(super) fn check_config(
         return Err(ConfigError::InvalidValue(message).into());
     }
     Ok(replica_config)
-}
-
-/// Returns the factor by which a high load may lengthen the checkpoint interval. A configured interval is an operator's
-/// bound on the replay, and the local budget of an archive has headroom only for two unchanged ones.
-fn select_interval_factor(config: &Config) -> usize {
-    const MAX_INTERVAL_FACTOR: usize = 4;
-    let default_bytes = vsrlog_core::ProtocolConfig::default().checkpoint_interval_bytes;
-    let is_fixed = config.storage.checkpoint_interval_mib.is_some()
-        || config.protocol.checkpoint_interval_bytes != default_bytes
-        || config.archive.is_some();
-    if is_fixed { 1 } else { MAX_INTERVAL_FACTOR }
 }

@@ -32,11 +32,6 @@ const MAX_OVERRUN_LAG_TIMEOUTS: u32 = 25;
 /// If the estimate is too low, the time since the entry became overdue, divided by this, replaces it.
 const OVERDUE_TIME_DIVISOR: u32 = 4;
 
-/// An interval that would be shorter than this grows, because a longer one writes and encodes less for each entry.
-const MIN_INTERVAL_DURATION: Duration = Duration::from_secs(2);
-/// It exceeds the previous one by at most this factor, so that a burst takes little additional memory.
-const MAX_INTERVAL_GROWTH: f64 = 1.25;
-
 /// The time without a request after which the cluster is idle.
 const IDLE_DELAY: Duration = Duration::from_millis(100);
 /// The highest average rate of an idle cluster's checkpoints, if each one rewrites the whole state.
@@ -131,25 +126,12 @@ impl CheckpointSchedule {
 }
 
 impl StateManager {
-    /// Returns the interval for the rate of the previous one.
-    fn compute_target_interval(&self, context: &StepContext) -> usize {
-        let (config, feed) = (context.config, &self.apply_feed);
-        let growth = feed.find_captured_duration().map_or(0.0, |duration| {
-            MIN_INTERVAL_DURATION.div_duration_f64(duration).min(MAX_INTERVAL_GROWTH)
-        });
-        let max_bytes = config.checkpoint_interval_bytes * config.max_checkpoint_interval_factor;
-        ((growth * feed.get_captured_bytes() as f64) as usize)
-            .clamp(config.checkpoint_interval_bytes, max_bytes)
-    }
-
-    /// Returns the interval between two checkpoints, and its overrun. Both grow under a high load. They shrink on a small
-    /// disk, and with little memory.
+    /// Returns the interval between two checkpoints, and its overrun. Both shrink on a small disk, and with little memory.
     fn get_checkpoint_limits(&self, context: &StepContext) -> (usize, usize) {
-        let (config, target_bytes) = (context.config, self.compute_target_interval(context));
-        let interval_bytes = self.disk_space.limit_checkpoint_interval(target_bytes);
-        let factor = target_bytes as f64 / config.checkpoint_interval_bytes as f64;
-        let overrun_bytes = (factor * config.max_checkpoint_overrun_bytes as f64) as usize;
-        let is_reduced = interval_bytes < target_bytes;
+        let (config, interval_bytes) =
+            (context.config, self.disk_space.get_checkpoint_interval_bytes(context));
+        let overrun_bytes = config.max_checkpoint_overrun_bytes;
+        let is_reduced = interval_bytes < config.checkpoint_interval_bytes;
         let overrun_bytes =
             if is_reduced { overrun_bytes.min(interval_bytes.div_ceil(2)) } else { overrun_bytes };
         let max_bytes = self.memory_limits.get_max_uncaptured_bytes().max(1);

@@ -137,10 +137,10 @@ impl DiskSpace {
         };
     }
 
-    /// Returns `target_bytes`, or less if a disk has no room for such an interval.
-    pub(super) fn limit_checkpoint_interval(&self, target_bytes: usize) -> usize {
+    /// Returns `checkpoint_interval_bytes`, or less if a disk has no room for that.
+    pub(super) fn get_checkpoint_interval_bytes(&self, context: &StepContext) -> usize {
         let max_bytes = self.max_interval_bytes.unwrap_or(u64::MAX);
-        max_bytes.min(target_bytes as u64) as usize
+        max_bytes.min(context.config.checkpoint_interval_bytes as u64) as usize
     }
 
     /// Returns why this replica, as the primary, has no room for an ordinary request.
