@@ -26,3 +26,17 @@ These are means of four checkpoints of 189 MiB, and include the writes, which a 
 |---|---|---|
 | `0230f188` | 0.88 s | 0.82 s |
 | With the changes | 0.57 s | 0.41 s |
+
+The total processor time and the written bytes were not reduced. The encoders take half of the background cores, so a replica with four cores still encodes on one.
+
+## A longer interval under a high load was rejected
+
+An interval of 1 GiB had saved 5.3 bytes and up to 67 ns for each transfer in a benchmark without replication. So the interval was made to follow the rate: two seconds of the log,
+from 256 MiB to 1 GiB, and at most 25% more than the previous one. Three replicas ran `peak` at 6,000,000 transfers/s for 12 s, with their files in memory, once each.
+
+| Interval | Transfers/s | p50 | p99 (ms) | Memory (GiB) |
+|---|---|---|---|---|
+| Fixed at 256 MiB | 6,000,000 | 28 | 120 | 5.8 |
+| Following the rate | 5,480,000 | 37 | 2,800 | 7.0 |
+
+The probable cause is the first touch of 1.2 GiB of records and of more log files under load, so a long run might differ. The commit "Lengthen the checkpoint interval under a high load" holds it, and the next one removes it.

@@ -76,3 +76,21 @@ A file with another hard link is left intact.
 
 Those times are from a machine that other programs kept busy, where a log's latency beside them was noise. **The gain for clients was not measured.**
 The chunk file still returns its surplus in one unpaced pass, which takes a state that has shrunk by 1 GiB.
+
+## A third machine, with slow phases
+
+These are single runs of `million`, with at most 0.05 cores of steal. The new build also has the core placement and the shorter commit path.
+
+| Run | Share of the rate | p50 | p99 | p99.9 (ms) |
+|---|---|---|---|---|
+| `0230f188`, 30 s | 1.00 | 10.2 | 81 | 100 |
+| New, 45 s, with `--stages` | 1.00 | 7.8 | **51** | 77 |
+| `0230f188`, 30 s, with a busy loop on each of the 32 cores | 1.00 | 14.8 | 86 | 131 |
+| New, the same | 1.00 | 36.2 | **2,290** | 2,894 |
+
+**`million` misses its bound on this disk.** Its slowest 1% spent 33 ms in the log's write and 21 ms in its queue, and 6 ms elsewhere. Directly afterwards, a replay of the disk pattern had a p99 of 1.9 ms
+for the logs alone, and 3.3 ms beside even background writes. Those replays took 8 s each and overwrote logs of only 256 MiB, so they do not show that the disk forbids 10 ms.
+The next suspect is the size of the log's ring of files, which steady checkpoints enlarge: a replica used 4.8 GiB of disk after 45 s, against 4.1 after 30 s.
+
+**With half of the processor time, the new build serves the load with a far worse tail.** No gap exceeded 45 ms, so a backlog formed, as it does when admission slows for a late checkpoint.
+The cause was not isolated. The pacer may waste time that a starved encoder needs later, or the encoder may get less processor time on its one background core.
