@@ -80,7 +80,7 @@ define_records! {
         file_hash: u128,
         /// Must equal the digest of the upload.
         staged: RowDigest,
-        /// The rows of the whole job. It can change only while none has succeeded.
+        /// The rows of the whole job. It can change only while none has a final result.
         row_count: u32,
         /// The current [`JobStatus::run_count`].
         expected_run_count: u32,
@@ -95,9 +95,11 @@ define_records! {
         file_hash: u128,
         /// The rows that have succeeded in any run.
         paid: RowDigest,
+        /// The rows that have failed with `duplicate_reference`.
+        duplicates: RowDigest,
         /// The rows of the whole job.
         row_count: u32,
-        /// The commits so far.
+        /// The commits so far, and the cancellations that have stopped a run.
         run_count: u32,
         /// The rows that the current run has yet to execute. The job is running unless it is zero.
         remaining_count: u64,

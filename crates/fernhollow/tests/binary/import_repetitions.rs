@@ -280,18 +280,73 @@ fn running_import_refuses_another_file_until_it_is_cancelled() {
     assert_eq!(cluster.get_balances([3, 4]), [paid_count, ROW_COUNT - paid_count]);
 }
 
+/// Returns a command that has read the state of its job, and then `content` but not the end of its file.
+fn start_stale_command(cluster: &TestCluster, arguments: &str, content: &str) -> Child {
+    let mut command = cluster.build_client_command(&format!("import {arguments} /dev/stdin"));
+    let mut child = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    // The empty lines exceed the capacity of a pipe.
+    write!(child.stdin.as_mut().unwrap(), "{content}{}", "\n".repeat(2 << 20)).unwrap();
+    child
+}
+
 #[test]
 fn command_that_read_its_file_before_a_later_import_pays_nothing() {
     let (cluster, _clock, _processes) = start_cluster();
-    for (name, stale_rows) in ["1,3,1\n1,4,1\n1,4,1\n", "1,3,1\n1,4,1\n"].into_iter().enumerate() {
-        let arguments = format!("transfers --no-control-sum --name {name}");
-        let mut command = cluster.build_client_command(&format!("import {arguments} /dev/stdin"));
-        let mut child = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-        write!(child.stdin.as_mut().unwrap(), "from,to,amount\n{stale_rows}").unwrap();
-        cluster.import_file(&arguments, "from,to,amount\n1,3,1\n1,3,1\n");
-        assert_eq!(child.wait().unwrap().code(), Some(1));
+    let balances = "balances --against 1 --allow-used-accounts";
+    for (name, (kind, stale_text, option, later_text)) in [
+        ("transfers", "from,to,amount\n1,3,1\n1,4,1\n1,4,1\n", "", "from,to,amount\n1,3,1\n"),
+        (
+            "transfers",
+            "from,to,amount\n1,3,1\n1,4,1\n",
+            " --skip-line 3",
+            "from,to,amount\n1,3,1\n1,4,1\n",
+        ),
+        (balances, "account,balance\n3,1\n4,900\n", "", "account,balance\n3,1\n4,0\n"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let arguments = format!("{kind} --no-control-sum --name {name}");
+        // In the second round, the later command has no row left to pay.
+        for _ in 0..2 {
+            let mut child = start_stale_command(&cluster, &arguments, stale_text);
+            cluster.import_file(&format!("{arguments}{option}"), later_text);
+            assert_eq!(child.wait().unwrap().code(), Some(1));
+        }
     }
-    assert_eq!(cluster.get_balances([3, 4]), [4, 0]);
+    assert_eq!(cluster.get_balances([3, 4]), [3, 0]);
+}
+
+#[test]
+fn repeated_command_does_not_restart_a_job_that_is_cancelled_meanwhile() {
+    let (cluster, _clock, _processes) = start_cluster();
+    let content = format!("from,to,amount\n{}", "1,3,1\n".repeat(2_000_000));
+    drop(cluster.start_import(ARGUMENTS, &content));
+    let mut child = start_stale_command(&cluster, ARGUMENTS, &content);
+    cluster.run_client("import cancel rent");
+    let balance = cluster.get_balance("3");
+    assert_eq!(child.wait().unwrap().success(), balance == 2_000_000);
+    assert_eq!(cluster.get_balance("3"), balance);
+}
+
+#[test]
+fn row_with_a_duplicate_reference_cannot_move_to_where_it_would_be_paid() {
+    let (cluster, clock, _processes) = start_cluster();
+    cluster.commit_transfer(&clock, " --unique-reference 7");
+    let build_file = |rows: &str| format!("from,to,amount,unique_reference\n{rows}");
+    cluster.expect_import_error(ARGUMENTS, &build_file("1,3,5,7\n1,44,6,8\n"), "2 rows failed");
+    cluster.expect_import_error(
+        ARGUMENTS,
+        &build_file("1,4,6,8\n1,3,5,7\n"),
+        "changed, moved or skipped",
+    );
+    cluster.expect_import_error(
+        ARGUMENTS,
+        &build_file("1,3,5,7\n1,4,6,8\n1,4,6,9\n"),
+        "has 2 rows",
+    );
+    cluster.expect_import_error(ARGUMENTS, &build_file("1,3,5,7\n1,4,6,8\n"), "1 rows failed");
+    assert_eq!(cluster.get_balances([3, 4]), [0, 7]);
 }
 
 #[test]
@@ -379,4 +434,37 @@ fn import_of_release_0_2_0_whose_history_is_deleted_is_refused() {
     cluster.delete_all_history(&clock);
     cluster.expect_import_error(ARGUMENTS, "from,to,amount\n1,3,100\n", "only its transfers show");
     assert_eq!(cluster.get_balance("3"), 100);
+}
+
+#[test]
+fn import_that_release_0_2_0_has_corrected_continues_with_its_last_file() {
+    let (cluster, _clock, _processes) = start_cluster();
+    let client = cluster.connect_ledger().wait();
+    let transfers = begin_legacy_import(&client, &[(1, 3, 5, 1), (1, 44, 7, 1), (1, 4, 7, 1)]);
+    client.create_transfers(&transfers).wait().unwrap();
+    let content = "from,to,amount\n1,3,5\n1,4,7\n";
+    cluster.expect_import_error(ARGUMENTS, content, "pass --assume-intact");
+    let output = cluster.import_file(&format!("{ARGUMENTS} --assume-intact"), content);
+    assert!(output.contains("Imported 0 rows; 2 were"), "{output}");
+}
+
+#[test]
+fn balance_of_an_earlier_release_is_not_booked_again_after_another_file_with_its_name() {
+    let (cluster, _clock, _processes) = start_cluster();
+    let client = cluster.connect_ledger().wait();
+    let transfer = begin_legacy_import(&client, &[(1, 3, 100, 0)])[0];
+    let key = compute_hash(3_u128.as_bytes()) ^ compute_hash(b"fernhollow import 0 rent");
+    let suffix = key & 0x0fff_3fff_ffff_ffff_ffff | 0x7000_8000_0000_0000_0000;
+    let id = compose_transfer_id(get_id_time_ms(transfer.id), suffix);
+    client
+        .create_transfers(&[Transfer { id, flags: Transfer::ALLOW_OVERDRAFT, ..transfer }])
+        .wait()
+        .unwrap();
+    let arguments = "balances --against 1 --name rent --no-control-sum --allow-used-accounts";
+    cluster.expect_import_error(arguments, "account,balance\n9,7\n", "account_not_found");
+    for expected in ["Imported 1 rows; 1 were", "Imported 0 rows; 2 were"] {
+        let output = cluster.import_file(arguments, "account,balance\n3,100\n4,50\n");
+        assert!(output.contains(expected), "{output}");
+    }
+    assert_eq!(cluster.get_balances([3, 4]), [100, 50]);
 }

@@ -47,6 +47,9 @@ pub(super) struct JobOptions {
     pub(super) is_dry_run: bool,
     pub(super) is_operator: bool,
     pub(super) allows_changed_ignored_cells: bool,
+    pub(super) assumes_intact: bool,
+    /// The state of the job before the file was read.
+    pub(super) initial_status: JobStatus,
 }
 
 struct Importer<'a> {
@@ -131,6 +134,8 @@ impl Importer<'_> {
     async fn run_job(&mut self) -> anyhow::Result<[RowResults; 2]> {
         let row_count =
             u32::try_from(self.file.rows.len()).context("the file has too many rows")?;
+        // The results before this command's run, and its rows.
+        let mut own_run = None::<(RowResults, Vec<JobRow>)>;
         loop {
             let (status, mut results) = self.read_stopped_job().await?;
             let mut commit = JobCommit {
@@ -140,53 +145,71 @@ impl Importer<'_> {
                 expected_run_count: status.run_count,
                 ..JobCommit::default()
             };
-            if status.run_count == 0
+            // The files of balances of an earlier release could share a name, so no single file can adopt them.
+            let has_balances = self.file.against_id.is_some();
+            if (status.run_count == 0 || has_balances)
                 && let Some(old_results) =
                     old_attempts::find_results(self.client, self.name, self.file, self.options)
                         .await?
             {
-                if !self.options.is_dry_run {
+                if status.run_count == 0 && !self.options.is_dry_run {
+                    let mut rows = old_attempts::list_adopted_rows(self.file, &old_results);
+                    rows.retain(|_| !has_balances);
                     (commit.file_hash, commit.is_adoption) = (ADOPTION_HASH, 1);
-                    self.submit_run(
-                        commit,
-                        &old_attempts::list_adopted_rows(self.file, &old_results),
-                    )
-                    .await?;
+                    self.submit_run(commit, &rows).await?;
                     continue;
                 }
-                results = old_results;
+                for (result, old_result) in results.iter_mut().zip(old_results) {
+                    *result = old_result.or(*result);
+                }
+            }
+            if let Some((earlier_results, rows)) = own_run.take() {
+                // A cancelled run leaves the failures of the previous one, which may be of other values.
+                for index in rows.iter().map(|row| row.index as usize) {
+                    let earlier = earlier_results[index];
+                    results[index]
+                        .take_if(|new| Some(*new) == earlier && new.transfer_id.is_some());
+                }
+                return Ok([earlier_results, results]);
+            }
+            if self.is_served_by_other_run(status)? {
+                return Ok([results.clone(), results]);
             }
             let is_due =
                 |row: &JobRow| !results[row.index as usize].is_some_and(RowResult::is_final);
             let rows = Vec::from_iter(self.file.iter_job_rows().filter(is_due));
-            if rows.is_empty() {
-                return Ok([results.clone(), results]);
-            }
             if self.options.is_dry_run {
-                let mut predicted = results.clone();
-                for (row, result) in rows
-                    .iter()
-                    .zip(dry_run::predict_rows(self.client, &rows, self.options.is_operator).await?)
+                let (mut predicted, is_operator) = (results.clone(), self.options.is_operator);
+                for (row, result) in
+                    rows.iter().zip(dry_run::predict_rows(self.client, &rows, is_operator).await?)
                 {
                     predicted[row.index as usize] = Some(RowResult { result, transfer_id: None });
                 }
                 return Ok([results, predicted]);
             }
-            // If another command has just started a run of the same file, that run serves this command too.
-            if self.submit_run(commit, &rows).await?
-                || self.client.get_job_status(commit.name_id).await?.file_hash == self.file_hash
-            {
-                self.may_have_run = true;
-                let (_, mut new_results) = self.read_stopped_job().await?;
-                // A cancelled run leaves the failures of the previous one, which may be of other values.
-                for row in &rows {
-                    new_results[row.index as usize].take_if(|new| {
-                        Some(*new) == results[row.index as usize] && new.transfer_id.is_some()
-                    });
-                }
-                return Ok([results, new_results]);
+            // A run without rows stops an earlier command whose file has a payment that this one has given up.
+            if results.iter().all(|result| result.is_some_and(RowResult::is_final)) {
+                return Ok([results.clone(), results]);
+            }
+            if self.submit_run(commit, &rows).await? {
+                own_run = Some((results, rows));
             }
         }
+    }
+
+    /// Returns whether a run of the same file has begun or ended since this command began, so that it must start no
+    /// other. That run may have been cancelled. It fails after a run of another file, which may be the newer one.
+    fn is_served_by_other_run(&self, status: JobStatus) -> anyhow::Result<bool> {
+        let initial = self.options.initial_status;
+        let is_changed = status.run_count != initial.run_count || initial.remaining_count != 0;
+        let has_other_run =
+            is_changed && status.file_hash != ADOPTION_HASH && !self.options.is_dry_run;
+        ensure!(
+            !has_other_run || status.file_hash == self.file_hash,
+            "an import of another file with this --name ran while this command was checking its file, which may be \
+             outdated; repeat the command with the current file"
+        );
+        Ok(has_other_run)
     }
 
     /// Stages `rows` and commits them. Returns false if the job has changed since `commit` was planned.
@@ -228,10 +251,11 @@ impl Importer<'_> {
             for (index, result) in spans.iter().flat_map(|span| span.iter_results()) {
                 results[index as usize] = Some(result);
             }
-        } else if status.paid.row_count > 0 {
+        } else if status.paid.row_count + status.duplicates.row_count > 0 {
             return Err(describe_other_row_count(status.row_count as usize, self.file));
         }
         self.check_paid_rows(status.paid, &results).await?;
+        self.check_duplicate_rows(status.duplicates, &results)?;
         Ok((status, results))
     }
 
@@ -286,6 +310,26 @@ impl Importer<'_> {
         check_ignored_cells(digest.ignored_hash == expected.ignored_hash, self.options)
     }
 
+    /// Fails unless each row that has failed with `duplicate_reference` is at its index. Elsewhere, it would be paid once the
+    /// ledger has forgotten its reference.
+    fn check_duplicate_rows(
+        &self,
+        expected: RowDigest,
+        results: &RowResults,
+    ) -> anyhow::Result<()> {
+        let is_duplicate = |row: &JobRow| {
+            results[row.index as usize].is_some_and(|result| result.is_final() && !result.is_paid())
+        };
+        let digest =
+            RowDigest::from_rows(&Vec::from_iter(self.file.iter_job_rows().filter(is_duplicate)));
+        ensure!(
+            digest.content_hash == expected.content_hash,
+            "a row that failed with duplicate_reference under this --name is changed, moved or skipped; keep it as it was, \
+             and import a corrected one under another name"
+        );
+        Ok(())
+    }
+
     /// Returns the line of the first row that differs from its payment, if the history still tells.
     async fn find_changed_line(&self, results: &RowResults) -> Option<u64> {
         let find_id =
@@ -335,7 +379,7 @@ impl Importer<'_> {
 
 pub(super) fn describe_other_row_count(expected: usize, file: &ImportFile) -> anyhow::Error {
     anyhow!(
-        "the import with this --name has {expected} rows, of which some are paid, and this file has {}. Keep each row in its position, \
+        "the import with this --name has {expected} rows, of which some are paid or are duplicates, and this file has {}. Keep each row in its position, \
          pass --skip-line for one that must not be paid, and import further rows under another name. {NEW_NAME_ADVICE}",
         file.rows.len()
     )

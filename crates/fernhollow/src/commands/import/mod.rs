@@ -147,7 +147,7 @@ impl FileArguments {
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
-    let (file, arguments) = match command {
+    match command {
         Command::Accounts { created_at, arguments } => {
             let (rows, mut report) = (rows::read_accounts(&arguments)?, arguments.create_report()?);
             run_with_role(&arguments.client, created_at.is_some(), async |client| {
@@ -160,9 +160,9 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
                 )
                 .await
             })?;
-            return report.print_outcome(arguments.format);
+            report.print_outcome(arguments.format)
         }
-        Command::Status { arguments, result_file } => return show_status(&arguments, result_file),
+        Command::Status { arguments, result_file } => show_status(&arguments, result_file),
         Command::History { ids_as_references, arguments } => {
             let (rows, file) =
                 (rows::read_history(&arguments, ids_as_references)?, &arguments.file);
@@ -170,24 +170,45 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
             run_with_role(&file.client, true, async |client| {
                 history::load_history(&client, &rows, file.dry_run, &mut report).await
             })?;
-            return report.print_outcome(file.format);
+            report.print_outcome(file.format)
         }
-        Command::Cancel(arguments) => return cancel_import(&arguments),
+        Command::Cancel(arguments) => cancel_import(&arguments),
         Command::Balances { against, allow_used_accounts, arguments } => {
-            (rows::read_balances(&arguments.amounts, against, allow_used_accounts)?, arguments)
+            run_job(&arguments, || {
+                rows::read_balances(&arguments.amounts, against, allow_used_accounts)
+            })
         }
-        Command::Transfers(arguments) => (rows::read_transfers(&arguments)?, arguments),
-    };
+        Command::Transfers(arguments) => run_job(&arguments, || rows::read_transfers(&arguments)),
+    }
+}
+
+fn run_job(
+    arguments: &TransferArguments,
+    read_file: impl FnOnce() -> anyhow::Result<rows::ImportFile>,
+) -> anyhow::Result<()> {
+    let (name, file_arguments) = (JobName(&arguments.name), &arguments.amounts.file);
+    let client_arguments = &file_arguments.client;
+    // This precedes the read of the file, so a run that it does not count may have a newer version of that file.
+    let status_result = client_arguments.load_config().and_then(|config| {
+        let config = if arguments.operator { config.to_operator_config() } else { config };
+        let status = client_arguments.run_with_config(&config, async |client| {
+            Ok(LedgerClient::new(client.clone()).get_job_status(name.compute_id()).await?)
+        })?;
+        Ok((config, status))
+    });
+    let (file, (config, initial_status)) = (read_file()?, status_result?);
     let options = JobOptions {
-        is_dry_run: arguments.amounts.file.dry_run,
+        is_dry_run: file_arguments.dry_run,
         is_operator: arguments.operator,
         allows_changed_ignored_cells: arguments.allow_changed_ignored_cells,
+        assumes_intact: file_arguments.table.assume_intact,
+        initial_status,
     };
-    let mut report = arguments.amounts.file.create_report()?;
-    run_with_role(&arguments.amounts.file.client, arguments.operator, async |client| {
-        import_file(&client, JobName(&arguments.name), &file, options, &mut report).await
+    let mut report = file_arguments.create_report()?;
+    client_arguments.run_with_config(&config, async |client| {
+        import_file(&LedgerClient::new(client.clone()), name, &file, options, &mut report).await
     })?;
-    report.print_outcome(arguments.amounts.file.format)
+    report.print_outcome(file_arguments.format)
 }
 
 fn show_status(arguments: &NameArguments, result_path: Option<PathBuf>) -> anyhow::Result<()> {

@@ -212,12 +212,15 @@ fn check_completeness(
         .filter_map(|row| row.item)
         .for_each(|row| *counts.entry(compute_row_hash(row)).or_default() += 1);
     for Decision { transfer, result, attempt_index, .. } in decisions {
-        if *result == TransferResult::Ok || *attempt_index == last_index {
+        // That release paid a corrected row in the attempt that had declined it.
+        if *result == TransferResult::Ok || *attempt_index == last_index && !options.assumes_intact
+        {
             let count = counts.entry(compute_row_hash(*transfer)).or_default();
             *count = count.checked_sub(1).with_context(|| {
                 format!(
                     "release 0.2.0 began this import, and this file lacks its row that `lookup-transfer {}` shows. Repeat the command \
-                     with that release's last file and options, and correct the file afterwards. {NEW_NAME_ADVICE}",
+                     with that release's last file and options, and correct the file afterwards. If that row was declined, and this is the whole \
+                     corrected file, pass --assume-intact. {NEW_NAME_ADVICE}",
                     Cell::Id(transfer.id)
                 )
             })?;

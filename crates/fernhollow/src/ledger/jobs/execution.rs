@@ -73,6 +73,8 @@ impl Ledger {
             results[get_offset(row)] = Some(result);
             if result.is_paid() {
                 status.paid.add_row(row);
+            } else if result.is_final() {
+                status.duplicates.add_row(row);
             }
         }
         self.jobs.store_page(number, page, &results);

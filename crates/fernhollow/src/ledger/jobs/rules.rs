@@ -113,7 +113,7 @@ impl JobTable {
         let has_other_rows = status.row_count != commit.row_count;
         if status.run_count != commit.expected_run_count
             || status.remaining_count != 0
-            || has_other_rows && status.paid.row_count != 0
+            || has_other_rows && status.paid.row_count + status.duplicates.row_count != 0
             || commit.is_adoption != u64::from(has_marker && status.run_count == 0)
         {
             return Err(Refusal::JobChanged);
@@ -157,7 +157,8 @@ impl JobTable {
             self.uploads.remove(position);
         } else if let Some((number, position)) = number.zip(self.uploads.iter().position(is_run)) {
             self.uploads.remove(position);
-            self.get_job_mut(number).status.remaining_count = 0;
+            let status = &mut self.get_job_mut(number).status;
+            (status.remaining_count, status.run_count) = (0, status.run_count.saturating_add(1));
         }
     }
 }
