@@ -284,3 +284,12 @@ a view change, unreadable blocks of an interrupted write need an operator, and `
 
 Promise 13 admits the copy of an outvoted state by a replica that is too far behind, and from a checkpoint of 0.2.0. That contradicts the fault model, in which an outvoted
 replica stops, so both remain known issues. Promise 5 had lost its bound of 3 ms, which is restored.
+
+## Checks that import jobs have changed
+
+- The cases of split amounts pass only with the intact file's `--control-sum`, which the command now requires. With `--no-control-sum`, a split that keeps the field count is paid.
+  Release `0230f188` refused the eight that were tried, without a sum.
+- A later file no longer takes over from a running import. It is refused until `import cancel`, so the checks of files-2, clients2-1, clients3x-3 and break3-clients-4 cancel first, and use only transfers.
+- Files of balances no longer share a name, so the checks of break2-clients-3, break3-clients-5 and break6-import-3 give each file its own.
+- Removing a failed row is refused, so the check of break6-import-5 passes `--skip-line`. A row that failed with `duplicate_reference` can be neither removed nor skipped.
+- `concurrent_limits_before_version_2.py` no longer reaches a refusal, because every entry of 0.3.0 has the rules of version 3. It checks that all changes take effect while a member is absent.
