@@ -1,5 +1,7 @@
 # Detecting a position from before a rollback of all disks
 
+[Timelines](timelines.md) have replaced this design. Its code is in commit `0230f188`.
+
 **Problem.** If every disk returns to a snapshot, the replicas see a power loss at that snapshot, and use the later ops again. A consumer that resumed at its stored
 position silently skipped two new records. Only the consumer has evidence of the lost history.
 
