@@ -21,7 +21,7 @@ names the timeline of its op. A position has the timeline of the op before it. I
 | How does the client learn the table? | A table in each reply costs bytes for every fetch. Ending each reply at a view start costs one fetch for each view, and computes a page for each. | One query when a reply contradicts the client's copy. It returns only the new timelines. |
 | How large is the id? | 64 bits change the size of `Position` in C, Go and Java, and need a string in JSON. Ids are compared only at one op, so there is no birthday problem. | 32 bits, in the reserved field |
 | Which views begin a timeline? | Only a view after a restart of all replicas can fork, but a primary can only infer that. | Every view |
-| What do the ops of earlier releases have? | Without an id, their consumers would stay unchecked. With the first new id, a restore of an old backup would refuse positions that it has kept. | The constant id 1 |
+| What do the ops of earlier releases have? | Without an id, their consumers would stay unchecked. A constant id was built first (`f9ff6f62`), because a restore of an old backup then keeps their positions. An independent tester (a model) showed that another upgraded cluster accepted them too, and skipped items. | The first new id. Such a restore now refuses those positions, which is an error instead of a wrong answer. |
 | Does equality include the timeline? | A program that skips records with `position > stored` would process its last record twice after the upgrade. | No. Go's `==` does, so it has `Compare`. |
 | How does a stored `Position` decode? | A third field makes `postcard` and `bincode` misread old bytes, which include the plain log's requests. | A marker in place of the op announces the third field in binary formats. |
 | Is the log shorter, or does the replica lag? | A replica cannot tell for a timeline that it does not know. | A linearizable query, when a new connection reports an idle log. It only makes the error prompt. |

@@ -40,7 +40,8 @@ pub struct ApplyContext {
     pub version: u32,
     /// The format of the library's replicated state: 1 for an entry that release 0.1.0 wrote, and else 2 to 7.
     pub format: u32,
-    /// Tells this op from the same op of another history, as after a rollback of all disks.
+    /// Tells this op from the same op of another history, as after a rollback of all disks. It is none
+    /// before `format` 7.
     pub timeline: TimelineId,
     /// The primary's limit on the history that a replica keeps on its own disk, if it has one. A state
     /// machine should [release](vsrlog_checkpoint::checkpoint::CheckpointWriter::release_history_before) what exceeds it.
@@ -87,7 +88,7 @@ impl ApplyContext {
             running_time: Duration::from_nanos(timestamp.0),
             version: INITIAL_VERSION,
             format: CURRENT_FORMAT,
-            timeline: TimelineId::INITIAL,
+            timeline: TimelineId::NONE,
             caller,
             is_refused: false,
             exceeds_memory_limit: false,

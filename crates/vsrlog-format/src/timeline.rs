@@ -40,14 +40,12 @@ pub struct TimelineId(pub u32);
 impl TimelineId {
     /// Stands for any timeline.
     pub const NONE: Self = Self(0);
-    /// The timeline of the ops before the first view that release 0.3.0 or a later one has started.
-    pub const INITIAL: Self = Self(1);
 
     /// Returns the id for a view that the process `boot_id` starts. It is as random as that argument.
     #[doc(hidden)]
     pub fn generate(boot_id: BootId, epoch: Epoch, view: View) -> Self {
         let bytes = [boot_id.as_bytes(), epoch.as_bytes(), view.as_bytes()].concat();
-        Self((Checksum::compute(&bytes).to_u64() as u32).max(Self::INITIAL.0 + 1))
+        Self((Checksum::compute(&bytes).to_u64() as u32).max(1))
     }
 
     /// Returns whether it is [`Self::NONE`].
@@ -87,7 +85,7 @@ struct Answer {
 }
 
 impl Timelines {
-    /// Returns whether no timeline has followed [`TimelineId::INITIAL`].
+    /// Returns whether no view of release 0.3.0 or a later one has started.
     pub fn is_empty(&self) -> bool {
         self.starts.is_empty()
     }
@@ -102,12 +100,14 @@ impl Timelines {
     }
 
     /// Returns the timeline of `op`, which is the last one for a future op, and none if it was dropped.
+    ///
+    /// The ops of earlier releases belong to the first timeline. A constant id would be the same in every cluster.
     pub fn get_timeline(&self, op: OpNumber) -> TimelineId {
         match self.starts.last() {
             Some(&(first_op, id)) if first_op <= op => id,
             _ => match self.starts.partition_point(|&(first_op, _)| first_op <= op) {
-                0 if self.is_truncated => TimelineId::NONE,
-                0 => TimelineId::INITIAL,
+                0 if self.is_truncated || self.is_empty() || op == OpNumber(0) => TimelineId::NONE,
+                0 => self.starts[0].1,
                 count => self.starts[count - 1].1,
             },
         }
@@ -160,7 +160,7 @@ mod tests {
         let list_ids = |timelines: &Timelines| {
             [0, 9, 10, 19, 20].map(|op| timelines.get_timeline(OpNumber(op)).0)
         };
-        assert_eq!(list_ids(&timelines), [1, 1, 101, 101, 102]);
+        assert_eq!(list_ids(&timelines), [0, 101, 101, 101, 102]);
         extend_timelines(&mut timelines, 3..MAX_TIMELINE_COUNT as u32 + 2, 100);
         assert_eq!(list_ids(&timelines), [0, 0, 0, 0, 102]);
         assert_eq!(timelines.starts.len(), MAX_TIMELINE_COUNT);

@@ -132,6 +132,18 @@ fn stored_positions_of_a_restored_log_stay_valid_and_lost_ones_are_refused() {
 }
 
 #[test]
+fn position_from_before_the_upgrade_is_refused_by_another_upgraded_cluster() {
+    let clusters = ["vsrlog", "fenced_log"]
+        .map(|workload| extract_release(RELEASES[RELEASES.len() - 1], workload, Layout::Killed));
+    let _processes = clusters.each_ref().map(TestCluster::start_replicas);
+    let records = clusters[0].run_client("tail --json");
+    let first: Value = records.lines().next().unwrap().parse().unwrap();
+    let command = format!("tail --json --after {}", first["position"].as_str().unwrap());
+    assert_eq!(clusters[0].run_client(&command), records.split_once('\n').unwrap().1);
+    expect_error(&mut clusters[1].build_client_command(&command), "another cluster");
+}
+
+#[test]
 fn directory_is_unchanged_until_a_compatible_peer_runs() {
     for cluster in extract_releases("vsrlog", Layout::Killed) {
         let directory = &cluster.config.replicas[0].data_directory;

@@ -27,7 +27,7 @@ pub(crate) struct Lineage {
 
 impl Lineage {
     fn new(timelines: Arc<Timelines>, reply: &Reply) -> Option<Self> {
-        (timelines.get_timeline(reply.op).matches(reply.timeline)).then_some(Self {
+        (timelines.get_timeline(reply.op) == reply.timeline).then_some(Self {
             timelines: Some(timelines),
             last_op: reply.op,
             is_complete: false,

@@ -201,7 +201,7 @@ mod tests {
     #[test]
     fn every_encoding_keeps_the_timeline() {
         for op in [OpNumber(5), OpNumber(u64::MAX), EXTENSION_MARKER] {
-            for timeline in [TimelineId::NONE, TimelineId::INITIAL, TimelineId(u32::MAX)] {
+            for timeline in [TimelineId::NONE, TimelineId(1), TimelineId(u32::MAX)] {
                 let position = Position { op, index: 7, timeline };
                 let postcard_bytes = postcard::to_stdvec(&(position, 9_u8)).unwrap();
                 let (from_postcard, next_field): (_, u8) =

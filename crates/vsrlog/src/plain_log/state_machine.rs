@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use serde::{Deserialize, Serialize};
 use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 use vsrlog_executor::state_machine::{ApplyContext, ReadJob, StateMachine, StoredData};
-use vsrlog_format::format::{FIRST_FORMAT, FOURTH_FORMAT, SEVENTH_FORMAT, SIXTH_FORMAT};
+use vsrlog_format::format::{FIRST_FORMAT, FOURTH_FORMAT, SIXTH_FORMAT};
 use vsrlog_format::timeline::TimelineId;
 use vsrlog_format::types::{OpNumber, Timestamp};
 
@@ -152,9 +152,7 @@ impl PlainLog {
             .append_to(&mut self.open_frames);
         self.summary.last_op = context.op;
         self.last_record_count = (context.format >= FOURTH_FORMAT).then_some(record_count as u32);
-        if context.format >= SEVENTH_FORMAT {
-            self.last_timeline = context.timeline;
-        }
+        self.last_timeline = context.timeline;
         self.last_timestamp_ms = context.timestamp.0 / NANOSECONDS_PER_MS;
         let (last_op, last_timestamp_ms) = (context.op, self.last_timestamp_ms);
         let mut span = Span { last_op, last_timestamp_ms, duration_ms: 0, size_bytes: size as u64 };
