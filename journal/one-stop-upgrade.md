@@ -18,6 +18,17 @@ checkpoint has the new fields. Each of these is a write that the replica makes a
 
 An earlier binary cannot be made to print a new message, so an old client only reports the two versions. The replica that refuses it logs the step.
 
+## Duration
+
+`scripts/measure-upgrade.sh` ran on a dedicated 32-vCPU machine, from `0230f188` to `74160404`. Six replicas had 40 million accounts and 20 s of `mission`.
+The load had ended, and the page cache was not dropped. The times are from the SIGTERM, and the trial balance was unchanged in each run.
+
+| Run | Old processes have exited | First reply | All replicas are ready | Steal time |
+|---|--:|--:|--:|--:|
+| 1 | 1.6 s | 3.5 s | 4.2 s | 0.16 s |
+| 2 | 0.8 s | 2.6 s | 3.5 s | 0.28 s |
+| 3 | 0.4 s | 2.9 s | 3.1 s | 1.48 s |
+
 ## What went
 
 | Mechanism for mixed releases | Replacement |
