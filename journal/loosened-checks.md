@@ -293,3 +293,12 @@ replica stops, so both remain known issues. Promise 5 had lost its bound of 3 ms
 - Files of balances no longer share a name, so the checks of break2-clients-3, break3-clients-5 and break6-import-3 give each file its own.
 - Removing a failed row is refused, so the check of break6-import-5 passes `--skip-line`. A row that failed with `duplicate_reference` can be neither removed nor skipped.
 - `concurrent_limits_before_version_2.py` no longer reaches a refusal, because every entry of 0.3.0 has the rules of version 3. It checks that all changes take effect while a member is absent.
+
+## Checks that the one-stop upgrade and timelines have changed
+
+- `nan_state_is_unusable_after_upgrade.py` no longer returns to the old binary, which refuses format 5. It requires that a new build with a total order serves the state.
+- `test_rollback.py` and the tests of positions no longer check a stored `OP.INDEX` with its timestamp, because that check is deleted. Such a position is unchecked, which is a known issue.
+- caveats-6 passes because it now resumes from a whole position. A bare op remains unchecked after a rollback of all disks.
+- core4-3b and break3-replay-1 pass without reaching their triggers, which need replicas of two releases in one cluster.
+- `reply_to_a_cancelled_wait` accepts that the client discards the earlier reply.
+- break-import-1, break-import-6, core4-5 and break6-archive-4 are deleted, because they mixed releases. upgrade-1 checks that refusal.

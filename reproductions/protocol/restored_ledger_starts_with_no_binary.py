@@ -37,6 +37,11 @@ def check_restore():
     }.items():
         restored = Cluster(name, "fernhollow")
         cluster.run_command(*arguments, restored.directory)
+        if not IS_CONTROL:
+            restored.program = OLD_PROGRAM
+            result = restored.run_command("start", "--replica", 0, check=False)
+            if result.returncode == 0 or "format version 5" not in result.text:
+                faults.append(f"{name}: release 0.2.0 did not refuse the format: {result.text}")
         restored.program = cluster.program
         restored.start_replicas(range(3))
         result = restored.run_command("balance", 2, "--timeout-ms=30000", check=False)
