@@ -9,6 +9,8 @@ const FORMAT_VARIABLE: &str = "LEDGER_TEST_FORMAT";
 /// The modules and tests of rules that a later format introduced.
 const LATER_FORMAT_TESTS: &[&str] = &[
     "crowded_ids::",
+    "jobs::",
+    "past_writes::",
     "payment_model::",
     "payments::",
     "space::",
