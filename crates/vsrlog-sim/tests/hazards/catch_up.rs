@@ -182,12 +182,19 @@ fn admission_slows_for_healthy_voters_of_two_zones() {
 #[test]
 fn slow_zone_or_faulty_replicas_do_not_slow_admission() {
     for percents in [&[(F, 70)][..], &[(E, 70), (F, 70)], &[(D, 20), (F, 70)]] {
-        let (cluster, share) = run_with_slow_replicas(percents);
+        let (mut cluster, client) = start_with_options(create_short_log_options(RANGE_BYTES));
+        percents
+            .iter()
+            .for_each(|&(replica, percent)| limit_ingress(&mut cluster, replica, percent));
+        // Each state transfer resets the lag, so it is sampled every second.
+        let (mut share, mut max_lag_s) = (0.0, 0.0);
+        for _ in 0..30 {
+            share += offer_load(&mut cluster, client, 1) / 30.0;
+            max_lag_s = compute_lag_s(&cluster, F).max(max_lag_s);
+        }
 
         assert!(share > 0.99, "the committed share is {share} with {percents:?}");
-        // Each state transfer resets the lag, which by then exceeds the retained log.
-        let has_transferred = cluster.get_status(F).transfer_count > 0;
-        assert!(compute_lag_s(&cluster, F) > 3.0 || has_transferred, "{cluster}");
+        assert!(max_lag_s > 3.0, "{cluster}");
     }
 }
 
