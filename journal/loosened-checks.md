@@ -302,3 +302,8 @@ replica stops, so both remain known issues. Promise 5 had lost its bound of 3 ms
 - core4-3b and break3-replay-1 pass without reaching their triggers, which need replicas of two releases in one cluster.
 - `reply_to_a_cancelled_wait` accepts that the client discards the earlier reply.
 - break-import-1, break-import-6, core4-5 and break6-archive-4 are deleted, because they mixed releases. upgrade-1 checks that refusal.
+
+## A check that paced checkpoints have changed
+
+`reserve_holds_the_checkpoint_of_invalid_transfers` now has a disk of 512 MiB, which doubles the reserve's margin. By an independent estimate, it tolerates an
+underestimate of 55% instead of 30%. Segments of 8 MiB should restore the margin.

@@ -396,8 +396,9 @@ pub enum EntryBody<'a> {
 
 impl fmt::Debug for Entry {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let EntryHeader { view, op, kind, .. } = self.header;
-        write!(formatter, "{kind:?}@{view}.{op}")
+        // The model check identifies states by this text, and two boots create different entries with one viewstamp.
+        let EntryHeader { view, op, kind, checksum, .. } = self.header;
+        write!(formatter, "{kind:?}@{view}.{op}#{:016x}", checksum.to_u64())
     }
 }
 

@@ -29,18 +29,18 @@ pub enum StateComparison {
 /// from a `HashSet`. So a snapshot with such a value does not compile unless it selects a comparison:
 ///
 /// ```compile_fail,E0277
-/// crate::checkpoint::capture_value(vec![2_u64, 1]);
+/// vsrlog_checkpoint::checkpoint::capture_value(vec![2_u64, 1]);
 /// ```
 ///
 /// ```compile_fail,E0277
-/// # use crate::checkpoint::CheckpointWriter;
+/// # use vsrlog_checkpoint::checkpoint::CheckpointWriter;
 /// fn write_queues(writer: &mut CheckpointWriter<'_>, queues: &std::collections::HashMap<u64, String>) {
 ///     writer.write_value(queues).unwrap();
 /// }
 /// ```
 ///
 /// ```
-/// # use crate::checkpoint::{StateComparison, capture_value, capture_value_with_comparison};
+/// # use vsrlog_checkpoint::checkpoint::{StateComparison, capture_value, capture_value_with_comparison};
 /// capture_value_with_comparison(vec![2_u64, 1], StateComparison::Exact);
 /// capture_value(std::collections::HashMap::from([(1_u64, 500_i64)]));
 /// ```

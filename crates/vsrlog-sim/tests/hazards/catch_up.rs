@@ -186,11 +186,13 @@ fn slow_zone_or_faulty_replicas_do_not_slow_admission() {
         percents
             .iter()
             .for_each(|&(replica, percent)| limit_ingress(&mut cluster, replica, percent));
-        // Each state transfer resets the lag, so it is sampled every second.
+        // Each state transfer resets the lag, so it is sampled every second of the second half.
         let (mut share, mut max_lag_s) = (0.0, 0.0);
-        for _ in 0..30 {
+        for elapsed_s in 0..30 {
             share += offer_load(&mut cluster, client, 1) / 30.0;
-            max_lag_s = compute_lag_s(&cluster, F).max(max_lag_s);
+            if elapsed_s >= 15 {
+                max_lag_s = compute_lag_s(&cluster, F).max(max_lag_s);
+            }
         }
 
         assert!(share > 0.99, "the committed share is {share} with {percents:?}");

@@ -13,7 +13,6 @@ use std::sync::Mutex;
 
 use stateright::{Model, Property};
 use vsrlog_core::{ProtocolConfig, ReplicaStatus};
-use vsrlog_format::entry::LogHead;
 use vsrlog_format::message::{Message, Payload, RangeUnavailable, RecoveryState, Role};
 use vsrlog_format::quorum::Membership;
 use vsrlog_format::types::{Checksum, OpNumber, ReplicaId, View};
@@ -66,9 +65,8 @@ impl<T: Debug> Interner<T> {
         Self { indexes: Mutex::default(), values: boxcar::Vec::new() }
     }
 
-    /// `log_head` tells apart ranges of entries, whose `Debug` output is abbreviated.
-    fn intern_value(&self, value: T, log_head: Option<LogHead>) -> u32 {
-        let mut text = format!("{value:?}{log_head:?}");
+    fn intern_value(&self, value: T) -> u32 {
+        let mut text = format!("{value:?}");
         IGNORED_STRUCTS.iter().for_each(|start| remove_struct(&mut text, start));
         let is_relevant = |field: &&str| !IGNORED_FIELDS.iter().any(|name| field.starts_with(name));
         let key =
@@ -136,16 +134,12 @@ impl RealModel {
     fn intern_node(&self, node: Node) -> u32 {
         let checksums = node.entries.iter().map(|entry| entry.get_header().checksum).collect();
         let status = node.replica.get_status();
-        self.nodes.intern_value(InternedNode { node, status, checksums }, None)
+        self.nodes.intern_value(InternedNode { node, status, checksums })
     }
 
     fn intern_message(&self, message: impl Into<Packet>) -> (ReplicaId, u32) {
         let packet: Packet = message.into();
-        let log_head = match &packet.message.payload {
-            Payload::Prepare(_, entries) => Some(entries.get_head()),
-            _ => None,
-        };
-        (packet.message.receiver, self.messages.intern_value(packet, log_head))
+        (packet.message.receiver, self.messages.intern_value(packet))
     }
 
     fn compute_transition(&self, node_index: u32, input: Input) -> Transition {
