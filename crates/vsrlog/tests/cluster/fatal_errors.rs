@@ -152,7 +152,8 @@ fn start_with_faulty_disk(replica_count: u8) -> (TestCluster<RequestCounter>, Fa
 async fn failed_write_or_thread_panic_stops_only_that_replica() {
     for (injected, expected) in [
         (Fault::Error(io::ErrorKind::Other), "injected error"),
-        (Fault::Panic, "panicked: injected panic"),
+        // A checkpoint may write first, and the message then names its method and op before the colon.
+        (Fault::Panic, ": injected panic"),
     ] {
         let (mut cluster, fault) = start_with_faulty_disk(3);
         let client = cluster.connect_client().await.unwrap();
