@@ -307,3 +307,9 @@ replica stops, so both remain known issues. Promise 5 had lost its bound of 3 ms
 
 `reserve_holds_the_checkpoint_of_invalid_transfers` now has a disk of 512 MiB, which doubles the reserve's margin. By an independent estimate, it tolerates an
 underestimate of 55% instead of 30%. Segments of 8 MiB should restore the margin.
+
+## Seeds whose schedules have changed
+
+- Seed 4798 of the fixed range fails with "no progress". Its last states resemble those of seed 22984, but it is not diagnosed. The test expects exactly that failure.
+- Seeds 3539, 20913 and 22984 pass, because their schedules changed. Their bugs are not fixed. The three tests that expected them to fail are deleted, so
+  the two bugs beside a later, damaged checkpoint have no test. They need new seeds or cluster tests.

@@ -83,9 +83,8 @@ impl Driver {
     /// If a replica of `group` waits with a changed executable instead of stopping, stops it, gives it the consent and
     /// returns true. No replica of `group` may be ready. Guarantee 13 allows that wait only while a member is absent.
     ///
-    /// With all members running, it is excused only if their checkpoints are at different ops. That is an open bug, which
-    /// seed 3539 meets. See "can wait instead of stopping" in `docs/known-issues.md`, and the test
-    /// `changed_executable_does_not_wait_beside_a_later_damaged_checkpoint`.
+    /// With all members running, it is excused only if their checkpoints are at different ops. That is an open bug. See
+    /// "can wait instead of stopping" in `docs/known-issues.md`.
     pub(super) fn accept_waiting_executable(&mut self, group: &[ReplicaId]) -> bool {
         let members = self.cluster.get_membership().get_members();
         let has_absent_member = members.iter().any(|member| !group.contains(&member.id));
