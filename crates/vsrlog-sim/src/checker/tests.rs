@@ -110,7 +110,7 @@ fn commit_within_one_zone_is_caught() {
 }
 
 #[test]
-#[should_panic(expected = "C applies ViewStart@2.2, but")]
+#[should_panic(expected = "C applies ViewStart@2.2#bb9e12a210f710f9, but")]
 fn different_entry_at_one_op_is_caught() {
     let (mut log, [start, request]) = create_log(&ZONES);
     acknowledge_head(&mut log, &[A, B], &request);
@@ -150,7 +150,7 @@ fn repeated_request_in_the_log_is_caught() {
 }
 
 #[test]
-#[should_panic(expected = "storage did not write ViewStart@1.1 to disk")]
+#[should_panic(expected = "storage did not write ViewStart@1.1#48bcc2ac1fc3e5aa to disk")]
 fn completion_without_a_disk_write_is_caught() {
     let entry = create_entry(&LogHead::default(), 1, EntryKind::ViewStart, 0);
     SimulatedDisk::new(1).check_written_entries([&entry].into_iter());
