@@ -17,13 +17,14 @@ struct CommandLine {
     arguments: TransferArguments,
 }
 
-fn read_file(text: &str, sum_cents: u64) -> anyhow::Result<Vec<Option<Transfer>>> {
+fn read_file(text: &str, sum_cents: Option<u64>) -> anyhow::Result<Vec<Option<Transfer>>> {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, text).unwrap();
+    let sum_option = sum_cents.map_or("--no-control-sum".to_owned(), |cents| {
+        format!("--control-sum {}.{:02}", cents / 100, cents % 100)
+    });
     let options = format!(
-        "import --name a --decimals 2 --decimal-mark . --control-sum {}.{:02} --ignore-column {}",
-        sum_cents / 100,
-        sum_cents % 100,
+        "import --name a --decimals 2 --decimal-mark . {sum_option} --ignore-column {}",
         IGNORED_COLUMNS.join(" --ignore-column ")
     );
     let command_line = CommandLine::parse_from(options.split(' ').chain(file.path().to_str()));
@@ -64,6 +65,13 @@ fn format_table(table: &[Vec<String>]) -> String {
     table.iter().map(|cells| cells.join(",") + "\n").collect()
 }
 
+/// Imitates a writer that quotes no amount, and omits the empty cells at the end of a row.
+fn split_amount(table: &mut [Vec<String>], row: usize) {
+    let amount_column = table[0].iter().position(|name| name == "amount").unwrap();
+    table[row][amount_column].retain(|character| character != '"');
+    while table[row].pop_if(|cell| cell.is_empty()).is_some() {}
+}
+
 fn damage_table(mut table: Vec<Vec<String>>, rng: &mut SmallRng) -> String {
     let [row, other_row] = [(); 2].map(|()| rng.random_range(1..table.len()));
     let column = rng.random_range(0..table[0].len());
@@ -74,12 +82,7 @@ fn damage_table(mut table: Vec<Vec<String>>, rng: &mut SmallRng) -> String {
         3 => drop(table[row].remove(column)),
         4 => table[row].insert(column, "1".to_owned()),
         5 => table[1..].iter_mut().for_each(|cells| cells.insert(0, "1".to_owned())),
-        6 => {
-            // A writer that quotes no amount, and omits the empty cells at the end of a row.
-            let amount_column = table[0].iter().position(|name| name == "amount").unwrap();
-            table[row][amount_column].retain(|character| character != '"');
-            while table[row].pop_if(|cell| cell.is_empty()).is_some() {}
-        }
+        6 => split_amount(&mut table, row),
         7 if row < other_row => {
             table[row][column].insert(0, '"');
             table[other_row][column].push('"');
@@ -97,10 +100,24 @@ fn damaged_file_is_refused_or_has_the_same_rows() {
     for seed in 0..6_000 {
         let mut rng = SmallRng::seed_from_u64(seed);
         let (table, sum_cents) = generate_table(&mut rng);
-        let expected = read_file(&format_table(&table), sum_cents).unwrap();
+        let expected = read_file(&format_table(&table), Some(sum_cents)).unwrap();
         assert_eq!(expected.len() + 1, table.len(), "seed {seed}");
         let text = damage_table(table, &mut rng);
-        if let Ok(rows) = read_file(&text, sum_cents) {
+        if let Ok(rows) = read_file(&text, Some(sum_cents)) {
+            assert_eq!(rows, expected, "seed {seed}: {text}");
+        }
+    }
+}
+
+#[test]
+fn split_amount_is_refused_without_a_control_sum() {
+    for seed in 0..6_000 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (mut table, sum_cents) = generate_table(&mut rng);
+        let expected = read_file(&format_table(&table), Some(sum_cents)).unwrap();
+        split_amount(&mut table, 1);
+        let text = format_table(&table);
+        if let Ok(rows) = read_file(&text, None) {
             assert_eq!(rows, expected, "seed {seed}: {text}");
         }
     }

@@ -184,6 +184,23 @@ pub(super) fn read_accounts(arguments: &FileArguments) -> anyhow::Result<Vec<Par
     Ok(rows)
 }
 
+/// Without a control sum, nothing else would show an amount that an unquoted comma has split.
+fn read_amount(row: &Row<'_>, column: Column, arguments: &AmountArguments) -> anyhow::Result<i128> {
+    let notation = arguments.notation;
+    let amount = row.parse_required(column, |text| notation.parse_amount(text))?;
+    if arguments.no_control_sum
+        && let Some(text) =
+            row.iter_joined_values(column).find(|text| notation.may_be_other_amount(text, amount))
+    {
+        bail!(
+            "its {} may be {text}, in a row that omits its last field; quote the amount, pass --control-sum, \
+             or, if the file is intact, pass --assume-intact",
+            column[0]
+        );
+    }
+    Ok(amount)
+}
+
 /// Returns a transfer with the ledger and the value date of `row`.
 fn read_common_fields(row: &Row<'_>, arguments: &AmountArguments) -> anyhow::Result<Transfer> {
     Ok(Transfer {
@@ -207,7 +224,7 @@ pub(super) fn read_balances(
     let (mut lines, mut sum, table) = (HashMap::default(), 0, &arguments.file.table);
     let mut rows = read_rows(table, select_schema(arguments, BALANCE_SCHEMA), |row| {
         let account_id = row.parse_required(ACCOUNT, parse_account_id)?;
-        let balance = row.parse_required(BALANCE, |text| arguments.notation.parse_amount(text))?;
+        let balance = read_amount(row, BALANCE, arguments)?;
         check_repetition(&mut lines, account_id, row, "account")?;
         sum += balance;
         let (debit_account_id, credit_account_id) =
@@ -243,14 +260,15 @@ pub(super) fn read_balances(
 fn read_transfer(row: &Row<'_>, arguments: &AmountArguments) -> anyhow::Result<Transfer> {
     check_cell(row, RESULT, "ok", "an import would pay this declined transfer; remove the row")?;
     check_cell(row, FLAGS, "", "an import executes only transfers without flags")?;
-    let parse_amount = |text: &str| {
-        let amount = u64::try_from(arguments.notation.parse_amount(text)?).ok();
-        amount.filter(|&amount| amount > 0).context("expected an amount above zero")
+    let check_amount = |text: &str| {
+        ensure!(arguments.notation.parse_amount(text)? > 0, "expected an amount above zero");
+        Ok(())
     };
     Ok(Transfer {
         debit_account_id: row.parse_required(FROM, parse_account_id)?,
         credit_account_id: row.parse_required(TO, parse_account_id)?,
-        amount: row.parse_required(AMOUNT, parse_amount)?,
+        amount: (row.parse_required(AMOUNT, check_amount))
+            .and_then(|()| read_amount(row, AMOUNT, arguments))? as u64,
         code: parse_integer(row, CODE)?.unwrap_or(0),
         reference: row.parse_optional(REFERENCE, parse_reference)?.unwrap_or(0),
         user_data: parse_integer(row, USER_DATA)?.unwrap_or(0),

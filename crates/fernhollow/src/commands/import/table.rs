@@ -46,9 +46,25 @@ pub(super) struct Row<'a> {
     pub(super) line: u64,
     record: &'a StringRecord,
     header: &'a Header,
+    /// The row's text, if its delimiter is a comma and its producer may have omitted empty fields at its end.
+    splittable_text: Option<&'a str>,
 }
 
 impl Row<'_> {
+    /// Returns each longer text that `column` has if unquoted commas have split its value, in a row without its last fields.
+    pub(super) fn iter_joined_values(&self, column: Column) -> impl Iterator<Item = String> {
+        let source = self.splittable_text.zip(self.header.find_index(column));
+        source.into_iter().flat_map(|(text, index)| {
+            let next_cells = (self.record.iter().skip(index + 1))
+                .take_while(|cell| cell.starts_with(|character: char| character.is_ascii_digit()));
+            next_cells.scan(self.record[index].to_owned(), |value, cell| {
+                value.extend([",", cell]);
+                // Quotes and spaces around a comma show that it is a delimiter.
+                text.contains(value.as_str()).then(|| value.clone())
+            })
+        })
+    }
+
     /// Returns `None` if the file lacks `column`, or if this row leaves it empty.
     pub(super) fn parse_optional<T>(
         &self,
@@ -189,6 +205,8 @@ pub(super) fn read_rows<T>(
     drop(bytes);
     let describe_line = |line: u64| format!("nothing was imported: line {line} of {path}");
     let mut checker = RowChecker { header: &header, schema, options, first_row: None };
+    let is_splittable =
+        delimiter == b',' && !options.assume_intact && !checker.is_last_column_required();
     let mut reader = create_reader(&text, delimiter);
     let mut unused_skips = options.skip_line.clone();
     let (mut record, mut rows, mut line, mut counted_offset) =
@@ -219,7 +237,9 @@ pub(super) fn read_rows<T>(
             let mut item = None;
             if !is_skipped {
                 checker.check_row(line, &record, record_text)?;
-                item = Some(convert_row(&Row { line, record: &record, header: &header })?);
+                let splittable_text = is_splittable.then_some(record_text);
+                let row = Row { line, record: &record, header: &header, splittable_text };
+                item = Some(convert_row(&row)?);
             }
             rows.push(ParsedRow { item, line, ignored_hash: hash_ignored_cells(&header, &record) });
             Ok(())
@@ -267,6 +287,12 @@ impl RowChecker<'_> {
         self.schema.summed.is_some() || self.options.row_count.is_some()
     }
 
+    /// Only a last column that can be empty lets a further delimiter resemble a final one.
+    fn is_last_column_required(&self) -> bool {
+        let last_index = Some(self.header.named_count - 1);
+        self.schema.required.iter().any(|column| self.header.find_index(column) == last_index)
+    }
+
     /// Two stray quotes turn the rows between them into one field.
     fn check_line_count(&self, text: &str) -> anyhow::Result<()> {
         ensure!(
@@ -312,11 +338,7 @@ impl RowChecker<'_> {
         if options.assume_intact {
             return Ok(());
         }
-        // Only a last column that can be empty lets a further delimiter resemble a final one.
-        let is_last_required = schema
-            .required
-            .iter()
-            .any(|column| header.find_index(column) == Some(header.named_count - 1));
+        let is_last_required = self.is_last_column_required();
         let max_count = if is_last_required { usize::MAX } else { header.count_fields() };
         ensure!(
             (header.named_count..=max_count).contains(&field_count),

@@ -91,12 +91,23 @@ pub(super) fn strip_formula(text: &str) -> &str {
 }
 
 impl Notation {
+    fn iter_marks(self) -> impl Iterator<Item = char> {
+        let is_allowed = move |&mark: &char| self.decimal_mark.is_none_or(|other| other == mark);
+        ['.', ','].into_iter().filter(is_allowed)
+    }
+
+    /// Returns whether `text` is an amount other than `amount` with any decimal mark that the file may have.
+    pub(super) fn may_be_other_amount(self, text: &str, amount: i128) -> bool {
+        self.iter_marks().any(|mark| {
+            let notation = Self { decimal_mark: Some(mark), ..self };
+            notation.parse_amount(text).is_ok_and(|other| other != amount)
+        })
+    }
+
     /// Returns a signed amount in the smallest unit.
     pub(super) fn parse_amount(self, text: &str) -> anyhow::Result<i128> {
-        let marks = ['.', ',']
-            .into_iter()
-            .filter(|&mark| self.decimal_mark.is_none_or(|character| character == mark));
-        let mut readings = Vec::from_iter(marks.filter_map(|mark| parse_number(text, mark)));
+        let mut readings =
+            Vec::from_iter(self.iter_marks().filter_map(|mark| parse_number(text, mark)));
         readings.dedup();
         let Number { is_negative, whole, fraction, has_mark } = match &readings[..] {
             [reading] => reading,
