@@ -1,5 +1,4 @@
-//! `inspect` and `verify` read the data directory of a stopped replica. They never write, and they
-//! need neither the state machine nor the rest of the cluster.
+//! `inspect` and `verify` read the data directory of a stopped replica. They do not need the rest of the cluster.
 
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
@@ -8,10 +7,11 @@ use anyhow::{Context, ensure};
 use serde_json::json;
 use vsrlog::storage::StorageError;
 use vsrlog::storage::{EntryHeader, LogReader, Verification};
-use vsrlog::{OpNumber, read_log};
+use vsrlog::{OpNumber, StateMachine, read_log};
 
 use crate::arguments::ConfigArguments;
 use crate::output::{format_head, format_list, format_table, format_timestamp};
+use crate::restorer::create_restorer;
 
 /// The damaged ranges or chunks that are named in a message.
 const MAX_LISTED_COUNT: usize = 10;
@@ -127,9 +127,13 @@ fn format_summary(log: &LogReader) -> String {
     ))
 }
 
-pub(crate) fn run_verify(arguments: &DirectoryArguments) -> anyhow::Result<()> {
+pub(crate) fn run_verify<S: StateMachine>(
+    arguments: &DirectoryArguments,
+    create_state_machine: impl FnOnce() -> anyhow::Result<S>,
+) -> anyhow::Result<()> {
     let mut log = arguments.open_log()?;
-    let verification = log.verify_data()?;
+    let restorer = create_restorer(create_state_machine);
+    let verification = log.verify_data_with_store(arguments.find_path()?, restorer)?;
     let Verification { entry_count, chunk_count, .. } = verification;
     let mut report = format!("{entry_count} entries and {chunk_count} chunks are intact\n");
     let history = &verification.history;
@@ -140,10 +144,6 @@ pub(crate) fn run_verify(arguments: &DirectoryArguments) -> anyhow::Result<()> {
         if count > 0 {
             report += &format!("{count} segments of the history {state}\n");
         }
-    }
-    if verification.external_chunk_count > 0 {
-        let count = verification.external_chunk_count;
-        report += &format!("{count} chunks belong to the embedded store, and were not read\n");
     }
     if verification.has_torn_write {
         report += "note: the last write is incomplete, as after a crash; a start discards it\n";
@@ -198,6 +198,8 @@ fn list_problems(verification: &Verification, log: &LogReader) -> Vec<String> {
         is_empty.then(|| "data that the replica may have acknowledged is missing".to_owned()),
         (trimmed_op > checkpoint_op)
             .then(|| format!("the transfer of the checkpoint at op {trimmed_op} is unfinished")),
+        (verification.store_error.as_ref())
+            .map(|error| format!("cannot read the embedded store: {error}")),
         describe_damage("ops", ops.collect()),
         describe_damage("chunks", damaged_chunks.iter().map(ToString::to_string).collect()),
         describe_damage("segments of the history", segments.collect()),

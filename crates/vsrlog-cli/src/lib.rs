@@ -133,7 +133,7 @@ pub enum OperatorCommand {
     Certificate(certificate::Command),
     /// Show what the data directory of a stopped replica holds. Changes nothing.
     Inspect(inspect::InspectArguments),
-    /// Check every entry and chunk in the data directory of a stopped replica. Changes nothing.
+    /// Check every entry and chunk in the data directory of a stopped replica. Changes no data.
     Verify(inspect::DirectoryArguments),
     /// Declare the configured store to be this cluster's archive, after adding or replacing one. Mount it first.
     MarkArchive(ConfigArguments),
@@ -175,7 +175,7 @@ impl OperatorCommand {
             Self::Member(command) => member::run_command(&command),
             Self::Certificate(command) => certificate::run_command(command),
             Self::Inspect(arguments) => inspect::run_inspect(&arguments),
-            Self::Verify(arguments) => inspect::run_verify(&arguments),
+            Self::Verify(arguments) => inspect::run_verify(&arguments, create_state_machine),
             Self::MarkArchive(arguments) => mark_archive::run_command(&arguments),
             Self::Backup(command) => backup::run_command(command, create_state_machine),
             Self::Restore(arguments) => backup::run_restore::<S>(&arguments),

@@ -60,6 +60,8 @@ pub struct Verification {
     pub chunk_count: u64,
     /// The number of its other chunks, which are in an [embedded store](crate::store) and were not read.
     pub external_chunk_count: u64,
+    /// Why that store could not be opened. Its chunks then count as damaged.
+    pub store_error: Option<String>,
     /// The ops that cannot be read, numbered like [`LogReader::get_trimmed_op`]. Those up to that op are in a
     /// preserved log.
     pub damaged_ops: Vec<RangeInclusive<OpNumber>>,
@@ -165,8 +167,24 @@ impl LogReader {
     /// Reads every entry, every chunk of the checkpoint and the local history, checks their checksums and the chain of the
     /// entries, and leaves the iteration at its end. Damage is a result, not an error.
     pub fn verify_data(&mut self) -> Result<Verification, CheckpointError> {
+        self.verify_all_data(false)
+    }
+
+    /// Does the same, and also reads the checkpoint's chunks in an [embedded store](crate::store), if it has any.
+    /// `restore_state` then gets the checkpoint, and must pass it to `restore` of a new state machine, which opens the store.
+    pub fn verify_data_with_store(
+        &mut self,
+        data_directory: impl AsRef<Path>,
+        restore_state: impl FnOnce(&Checkpoint) -> Result<(), CheckpointError>,
+    ) -> Result<Verification, CheckpointError> {
+        let error = self.attach_store(data_directory.as_ref(), restore_state);
+        let store_error = error.map(|error| error.to_string());
+        Ok(Verification { store_error, ..self.verify_all_data(true)? })
+    }
+
+    fn verify_all_data(&mut self, reads_store: bool) -> Result<Verification, CheckpointError> {
         let (mut result, history) =
-            (self.verify_live_data(false)?, verify_history(&self.metadata)?);
+            (self.verify_live_data(reads_store)?, verify_history(&self.metadata)?);
         result.damaged_ops.splice(..0, self.entries.list_damaged_preserved_ops()?);
         if let Some(gaps) = &self.op_gaps {
             result.damaged_ops.iter_mut().for_each(|ops| *ops = to_original_ops(gaps, ops));
