@@ -169,7 +169,8 @@ impl Poller {
                 Poll::Ready(Err(ClientError::Call(CallError::Trimmed { first_op })))
                     if self.target == ReadTarget::Any && self.refresh.is_none() =>
                 {
-                    self.begin_refresh(first_op);
+                    self.refresh = Some((first_op, self.read_clock() + REFRESH_TIMEOUT));
+                    self.pending_poll = None;
                     continue;
                 }
                 Poll::Ready(Err(ClientError::Call(CallError::QueueFull { .. })))
@@ -178,8 +179,7 @@ impl Poller {
                 Poll::Pending => {}
             }
             match self.check_wait() {
-                Ok(Some(wake_time)) => ready!(self.poll_timer(context, wake_time))?,
-                Ok(None) => {}
+                Ok(wake_time) => ready!(self.poll_timer(context, wake_time))?,
                 Err(error) => break Err(error),
             }
         };
@@ -210,13 +210,8 @@ impl Poller {
         Poll::Ready(result)
     }
 
-    fn begin_refresh(&mut self, first_op: OpNumber) {
-        self.refresh = Some((first_op, self.read_clock() + REFRESH_TIMEOUT));
-        self.pending_poll = None;
-    }
-
-    /// Fails if the wait is over. Otherwise it returns when to check again, or `None` if a new poll must start.
-    fn check_wait(&mut self) -> Result<Option<Instant>, ClientError> {
+    /// Fails if the wait is over. Otherwise it returns when to check again.
+    fn check_wait(&mut self) -> Result<Instant, ClientError> {
         let (now, driver) = (self.read_clock(), &self.client.owner.driver);
         let poll = self.pending_poll.as_mut().expect("start_poll has set pending_poll");
         if let Some(error) = driver.find_incompatibility(CallKind::Poll(poll.request)) {
@@ -235,14 +230,6 @@ impl Poller {
                 let first_op = status.first_retained_op.unwrap_or(earlier_op);
                 return Err(CallError::Trimmed { first_op }.into());
             }
-        } else if let Some(first_op) = status.first_retained_op {
-            // The other replicas may still have the op, so they get most of the timeout.
-            let refresh_timeout = REFRESH_TIMEOUT.min(self.client.timeout / 4);
-            deadline = now + (deadline - now).saturating_sub(refresh_timeout);
-            if now >= deadline {
-                self.begin_refresh(first_op);
-                return Ok(None);
-            }
         } else if now >= deadline {
             let (execution, last_rejection) = (Execution::NotExecuted, status.last_rejection);
             return Err(CallError::Timeout { execution, last_rejection }.into());
@@ -251,7 +238,7 @@ impl Poller {
             Some(_) => CHECK_INTERVAL,
             None => (now - status.wait_start_time).clamp(MIN_CAPACITY_DELAY, CHECK_INTERVAL),
         };
-        Ok(Some(deadline.min(now + check_interval)))
+        Ok(deadline.min(now + check_interval))
     }
 
     /// Is ready at `wake_time` or earlier.

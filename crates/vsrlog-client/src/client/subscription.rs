@@ -69,7 +69,7 @@ fn decode_requests(reply: Reply, records: &mut Vec<Record>) -> Result<Position, 
 /// Committed records in log order, each once, from any replica and across failovers.
 ///
 /// It waits without a limit while the log is idle. It fails with
-/// [`CallError::Trimmed`](crate::CallError::Trimmed) if no replica that answers within the client's timeout retains its position,
+/// [`CallError::Trimmed`](crate::CallError::Trimmed) once every member has reported that it lacks its position,
 /// with [`CallError::LostHistory`](crate::CallError::LostHistory) if a restore has discarded records before its position, with
 /// [`ClientError::RolledBack`] if a rollback of all disks has, and with a
 /// timeout if it gets neither records nor the report of an idle log within the client's timeout. An error

@@ -79,20 +79,16 @@ async fn subscription_uses_the_replica_that_still_has_its_position() {
         result => assert!(result.unwrap().position.op >= first_op),
     }
 
-    // A replica that does not answer may have the position, so only the timeout ends the wait for it.
+    // A replica that does not answer may have the position.
     cluster.stop_replica(ReplicaId(0)).unwrap();
     let mut subscription = local_client.subscribe(OpNumber(1));
     let result = tokio::time::timeout(3 * SHORT_TIMEOUT, subscription.next_record()).await;
     assert!(result.is_err(), "{result:?}");
     let mut short_subscription = local_client.with_timeout(SHORT_TIMEOUT).subscribe(OpNumber(1));
-    let deadline = Instant::now() + TEST_TIMEOUT;
-    let error = loop {
-        match short_subscription.next_record().await.unwrap_err() {
-            ClientError::Call(CallError::Timeout { .. }) if Instant::now() < deadline => {}
-            error => break error,
-        }
-    };
-    assert!(matches!(error, ClientError::Call(CallError::Trimmed { .. })), "{error}");
+    for _ in 0..5 {
+        let error = short_subscription.next_record().await.unwrap_err();
+        assert!(matches!(error, ClientError::Call(CallError::Timeout { .. })), "{error}");
+    }
     cluster.get_config_mut().storage.log_retention_mib = 1;
     cluster.start_stopped_replicas().unwrap();
     receive_requests(&mut subscription, 1..=100).await;
@@ -226,7 +222,19 @@ async fn trimmed_error_names_the_first_op_at_the_end_of_the_wait() {
     let _ = tokio::time::timeout(3 * SHORT_TIMEOUT, subscription.next_record()).await;
     let trimmed_op = trim_all_ops().await;
 
+    // Replica 2 may have the op, so its silence is no proof of a trim.
     let error = subscription.next_record().await.unwrap_err();
+    assert!(matches!(error, ClientError::Call(CallError::Timeout { .. })), "{error}");
+
+    cluster.start_stopped_replicas().unwrap();
+    cluster.wait_until_ready().unwrap();
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    let error = loop {
+        match subscription.next_record().await.unwrap_err() {
+            ClientError::Call(CallError::Timeout { .. }) if Instant::now() < deadline => {}
+            error => break error,
+        }
+    };
     let ClientError::Call(CallError::Trimmed { first_op }) = error else { panic!("{error}") };
     assert!(first_op > trimmed_op, "first_op is {first_op}, and op {trimmed_op} is trimmed");
 }
