@@ -75,7 +75,11 @@ All of these were in the command's comparison of a file with its job. The ledger
 | An old opening balance was booked again with `--allow-used-accounts`. | One file can adopt a name, although files of balances could share it. | Old balances are looked up in each repetition. |
 | A corrected import of 0.2.0 was refused with both of its files. | That release's last attempt had one file. | `--assume-intact` waives its declined rows. |
 
-A total at a time after the last loaded row can still change while a history is being loaded. That is a known issue.
+Two further finds were regressions of the new design.
+
+- With `--no-control-sum`, an unquoted `1,234.56` in a row without its last field was paid as 1.00, which the old heuristics had often refused. The rule is now exact and has no state: without a control sum,
+  a row is refused if its amount and the following fields also read as another amount. It costs `--assume-intact` for an intact row such as `500,410`, unless the last column is a required one.
+- A total at a time after the last loaded row could still change. The ledger knows that a load is open, so it now refuses that time. Ending the load at such a read would have let any reader stop a migration.
 
 ## Lines
 

@@ -9,5 +9,4 @@
 - **Test:** `time_boundary_after_the_last_deleted_write_is_the_first_kept_transfer`, and the reproduction `break3-disks-3`.
   `time_boundary_follows_the_ops_before_a_reset_of_log_time` had asserted the false result for one time, and now expects the op that it finds before the deletion.
 - **Cost:** One more read of a chunk, only for a time before the latest timestamp of a deleted transfer.
-- **Remains:** The last deleted write can be one without transfers, such as a new account. A time between the last deleted transfer and that write still gets `Trimmed`, unless
-  the bound of [holds-6](holds-6-kept-period-is-refused-as-trimmed.md) covers it. `time_boundary_ignores_a_deleted_write_without_transfers` is expected to fail.
+- **Since then:** The ledger [records the last deleted transfer](../last-deleted-transfer.md), because the last deleted write can be one without transfers, such as a new account.

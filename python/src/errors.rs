@@ -100,6 +100,7 @@ impl From<LedgerError> for Failure {
             LedgerError::BatchSize { .. }
             | LedgerError::AccountNotFound { .. }
             | LedgerError::FutureTime { .. }
+            | LedgerError::LoadingHistory { .. }
             | LedgerError::DamagedCursor
             | LedgerError::Reply(ReplyError::Refused(_)) => {
                 Self::new("InvalidRequestError", error.to_string(), execution)

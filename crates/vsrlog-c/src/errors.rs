@@ -59,6 +59,7 @@ fn classify_ledger_error(error: &LedgerError) -> ErrorClass {
         LedgerError::AccountNotFound { .. } => ErrorKind::AccountNotFound,
         LedgerError::BatchSize { .. }
         | LedgerError::FutureTime { .. }
+        | LedgerError::LoadingHistory { .. }
         | LedgerError::DamagedCursor
         | LedgerError::Reply(ReplyError::Refused(_)) => ErrorKind::InvalidRequest,
         _ => ErrorKind::Other,

@@ -12,7 +12,8 @@ use super::{LedgerClient, LedgerError, start_call};
 use crate::results::Refusal;
 use crate::wire::history::{
     DeletedRange, DeletionBound, DeletionPlan, DeletionRequest, DeletionResult, ExportPage,
-    ExportRange, FREED_RECORDS_FLAG, Progress, decode_deletion_results, decode_step,
+    ExportRange, FREED_RECORDS_FLAG, LastDeletedTransfer, Progress, decode_deletion_results,
+    decode_step,
 };
 use crate::wire::{
     LedgerTime, Operation, ReplyError, decode_reply, decode_reply_time, encode_request,
@@ -152,6 +153,9 @@ impl LedgerClient {
         // A later deletion still needs its records, and its plan covers `ops` too.
         if op == ops.end_op {
             self.store_earlier_results(ops.first_op).await?;
+            if plan.is_some() {
+                self.store_last_deleted_transfer().await?;
+            }
             self.delete_ops(DeletionRequest { op, end_timestamp_ns, ..Default::default() }).await?;
         }
         Ok(has_transfers)
@@ -178,6 +182,18 @@ impl LedgerClient {
             self.submit_edit(encode_request(Operation::StoreDeletionResults, results)).await?;
         }
         Ok(())
+    }
+
+    /// Stores where the deleted transfers end, because the caller is about to free their records.
+    async fn store_last_deleted_transfer(&self) -> Result<(), LedgerError> {
+        let query = encode_request::<u8>(Operation::FindLastDeletedTransfer, &[]);
+        let result = self.start_read(query, None).await.map_err(LedgerError::from);
+        let Some(reply) = ignore_unreadable(result)? else { return Ok(()) };
+        let (_, transfers) = decode_reply(&reply.body, 1, Some::<LastDeletedTransfer>)?;
+        if transfers[0].end_op == 0 {
+            return Ok(());
+        }
+        self.submit_edit(encode_request(Operation::StoreLastDeletedTransfer, &transfers)).await
     }
 
     async fn delete_ops(&self, request: DeletionRequest) -> Result<DeletedRange, LedgerError> {

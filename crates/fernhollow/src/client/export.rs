@@ -13,7 +13,7 @@ use super::history::check_progress;
 use super::{LedgerClient, LedgerError};
 use crate::decisions::ExportedTransfer;
 use crate::wire::history::{ExportPage, ExportRange};
-use crate::wire::{Operation, Write, encode_request};
+use crate::wire::{Operation, encode_request};
 
 /// The pages that are requested ahead of the consumer.
 const MAX_PENDING_PAGE_COUNT: usize = 4;
@@ -123,21 +123,6 @@ impl TransferExport {
         }
     }
 
-    /// Moves past a deleted op within which the export starts, if the log shows that its request had no later item.
-    /// Returns whether it has.
-    async fn skip_consumed_deleted_op(&mut self) -> bool {
-        let position = self.cursor.get_fetch_position();
-        let is_op_consumed = position.index > 0
-            && self.client.client.find_request(position.op).await.is_some_and(|request| {
-                matches!(Write::decode(&request), Ok(Write::CreateTransfers(transfers))
-                    if transfers.count_transfers() == position.index as usize)
-            });
-        if is_op_consumed {
-            self.cursor.skip_positions_before(position.to_next_op());
-        }
-        is_op_consumed
-    }
-
     /// Waits for one page. It may have no transfers, or even cover no op.
     async fn fetch_page(&mut self) -> Result<(), LedgerError> {
         if self.pending_pages.is_empty() {
@@ -172,9 +157,16 @@ impl TransferExport {
             self.has_tried_import = true;
             return Ok(());
         }
+        let position = self.cursor.get_fetch_position();
+        // An export that starts after the last transfer of the last deleted op has missed nothing.
+        if position.op.0 + 1 == progress.first_retained_op
+            && (1..=position.index.into()).contains(&progress.deleted_end_index)
+        {
+            self.cursor.skip_positions_before(position.to_next_op());
+            return Ok(());
+        }
         match check_progress(&progress, ops.first_op) {
             Err(LedgerError::IncompleteHistory { .. }) if self.allows_incomplete => {}
-            Err(LedgerError::Client(_)) if self.skip_consumed_deleted_op().await => return Ok(()),
             result => result?,
         }
         let end_op = OpNumber(progress.next_op).min(reply.op + 1);

@@ -9,7 +9,8 @@ use crate::decisions::TransferState;
 use crate::records::{AccountState, Transfer};
 use crate::results::{Refusal, TransferResult};
 use crate::wire::history::{
-    LaterTotals, Progress, SummedAccount, TransferSums, decode_step, encode_query_at,
+    LOADING_HISTORY_FLAG, LaterTotals, Progress, SummedAccount, TransferSums, decode_step,
+    encode_query_at,
 };
 use crate::wire::{LedgerTime, Operation, ReplyError, ReplyItem, decode_reply, encode_request};
 
@@ -37,6 +38,8 @@ pub(super) struct TimeBound {
     read_op: OpNumber,
     /// Whether the search proves that the log has reached that time, so that no later transfer can be earlier.
     pub(super) is_final: bool,
+    /// Whether an operator can still load past transfers before that time.
+    is_loading: bool,
 }
 
 /// Returns an error unless the history is whole from `first_op` on.
@@ -283,7 +286,15 @@ impl LedgerClient {
         operation: Operation,
         timestamp_ns: u64,
     ) -> Result<TimeBound, LedgerError> {
-        let bound = self.search_time(operation, timestamp_ns).await?;
+        let search_loaded_time = async || {
+            let bound = self.search_time(operation, timestamp_ns).await?;
+            let loaded_timestamp_ns = bound.time.timestamp_ns;
+            match bound.is_loading {
+                true => Err(LedgerError::LoadingHistory { timestamp_ns, loaded_timestamp_ns }),
+                false => Ok(bound),
+            }
+        };
+        let bound = search_loaded_time().await?;
         if bound.is_final {
             return Ok(bound);
         }
@@ -298,7 +309,7 @@ impl LedgerClient {
             let max_timestamp_ns = bound.time.timestamp_ns.saturating_add(1);
             return Err(LedgerError::FutureTime { timestamp_ns, max_timestamp_ns });
         }
-        Ok(TimeBound { is_final: true, ..self.search_time(operation, timestamp_ns).await? })
+        Ok(TimeBound { is_final: true, ..search_loaded_time().await? })
     }
 
     /// `operation` is [`Operation::FindOpAtTime`] or [`Operation::FindTimeBoundary`].
@@ -314,11 +325,12 @@ impl LedgerClient {
             _ => decode_reply(&reply.body, 1, Some::<[u64; 2]>)?,
         };
         match items[0] {
-            [op, 0] => {
+            [op, flag @ (0 | LOADING_HISTORY_FLAG)] => {
                 // An entry after the latest write can be a reset of log time, which the ledger learns only at its next write.
                 let is_final = reply.op.0 == time.write_op
                     && (op <= time.write_op || timestamp_ns <= time.timestamp_ns);
-                Ok(TimeBound { op, time, read_op: reply.op, is_final })
+                let is_loading = flag == LOADING_HISTORY_FLAG;
+                Ok(TimeBound { op, time, read_op: reply.op, is_final, is_loading })
             }
             [first_op, _] => Err(LedgerError::FirstFormatHistory { first_op: OpNumber(first_op) }),
         }

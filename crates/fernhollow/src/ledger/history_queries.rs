@@ -15,8 +15,8 @@ use super::journal::{
 use crate::decisions::TransferState;
 use crate::records::get_id_time_ms;
 use crate::wire::history::{
-    ExportPage, ExportRange, FREED_RECORDS_FLAG, HistoryQuery, ImportStatus, LaterTotals,
-    PAGE_HINT_COUNT, Progress, SummedAccount, encode_step,
+    ExportPage, ExportRange, FREED_RECORDS_FLAG, HistoryQuery, ImportStatus, LOADING_HISTORY_FLAG,
+    LaterTotals, PAGE_HINT_COUNT, Progress, SummedAccount, encode_step,
 };
 use crate::wire::{LedgerTime, begin_reply, encode_items};
 
@@ -172,8 +172,10 @@ impl Ledger {
             HistoryQuery::FindTimeBoundary { timestamp_ns } => {
                 let last_deleted_op = self.edits.first_retained_op.saturating_sub(1);
                 let last_deleted_write = self.find_unsaved_write(&view, last_deleted_op);
+                let is_loading = self.may_load_before(timestamp_ns);
                 self.defer_time_search(view, move |search| {
                     let item = match search.find_time_boundary(timestamp_ns, last_deleted_write)? {
+                        Some(op) if is_loading => [op, LOADING_HISTORY_FLAG],
                         Some(op) => [op, 0],
                         None => [search.view.journal.get_first_format_last_op() + 1, 1],
                     };
@@ -190,6 +192,10 @@ impl Ledger {
                     search.view.time,
                     &[has_transfers.map_or(FREED_RECORDS_FLAG, u8::from)],
                 ))
+            }),
+            HistoryQuery::FindLastDeletedTransfer => self.defer_time_search(view, |search| {
+                let transfer = search.find_last_deleted_transfer()?.unwrap_or_default();
+                Ok(encode_item(search.view.time, transfer.as_bytes()))
             }),
             HistoryQuery::ListDeletionResults { end_op } => {
                 self.defer_time_search(view, move |search| {

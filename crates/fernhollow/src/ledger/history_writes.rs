@@ -27,7 +27,7 @@ impl Ledger {
             HistoryWrite::LegacyDelete(cut) => {
                 context.resolve_op_if_enabled(OpNumber(cut.op)) <= context.op
             }
-            HistoryWrite::StoreResults(_) => true,
+            HistoryWrite::StoreResults(_) | HistoryWrite::StoreLastDeleted(_) => true,
             HistoryWrite::Import(Import { ops, .. }) => {
                 let switch_op = self
                     .edits
@@ -127,6 +127,12 @@ impl Ledger {
             }
             HistoryWrite::StoreResults(results) => {
                 Arc::make_mut(&mut self.edits).deletion_results.store_results(results);
+                false
+            }
+            HistoryWrite::StoreLastDeleted(transfer) => {
+                if transfer.end_op == self.edits.first_retained_op {
+                    Arc::make_mut(&mut self.edits).last_deleted_transfer = Some(*transfer);
+                }
                 false
             }
             HistoryWrite::Import(import) => {

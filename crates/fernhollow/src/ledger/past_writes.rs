@@ -30,6 +30,11 @@ impl Ledger {
         self.counters.write_op == self.last_loaded_op
     }
 
+    /// Returns whether a load has begun, and can still add a write before `timestamp_ns`.
+    pub(super) fn may_load_before(&self, timestamp_ns: u64) -> bool {
+        self.last_loaded_op > 0 && self.is_loading() && self.counters.timestamp_ns < timestamp_ns
+    }
+
     /// Returns the batch whose ids `request` needs, and its context. Once the loading has ended, no client can make the
     /// ledger read the ids of a past window.
     #[inline]

@@ -19,6 +19,8 @@ use crate::results::Refusal;
 
 /// The reply to [`Operation::FindDeletedTransfer`], instead of 0 or 1, if the records are already freed.
 pub const FREED_RECORDS_FLAG: u8 = 2;
+/// The second word of the reply to [`Operation::FindTimeBoundary`] if an operator can still load transfers before that time.
+pub const LOADING_HISTORY_FLAG: u64 = 2;
 
 /// The number of later pages that a page of an export announces.
 pub const PAGE_HINT_COUNT: usize = 8;
@@ -44,6 +46,21 @@ define_records! {
         first_imported_op: u64,
         /// The first op that the reply does not cover.
         next_op: u64,
+        /// The index after the last transfer of the op before `first_retained_op`, or 0 if none is known.
+        deleted_end_index: u64,
+    }
+
+    /// The last transfer before a deletion's end. Readers that continue after it have missed nothing.
+    #[derive(serde::Serialize, serde::Deserialize)]
+    LastDeletedTransfer {
+        /// The first op that the deletion has kept, or 0 if the transfer is not known.
+        end_op: u64,
+        /// The transfer's op, or 0 if no deleted op has a transfer.
+        op: u64,
+        /// The index after the transfer.
+        end_index: u64,
+        /// The transfer's timestamp, in Unix nanoseconds.
+        timestamp_ns: u64,
     }
 
     /// What the ledger derives from its records for a [`DeletionBound`].
@@ -194,6 +211,8 @@ pub enum HistoryWrite {
     LegacyDelete(HistoryCut),
     /// Keeps the results of unfinished deletions, whose records a later deletion is about to free.
     StoreResults(Vec<DeletionResult>),
+    /// Keeps the position and the time of the last transfer that a deletion is about to free.
+    StoreLastDeleted(LastDeletedTransfer),
     /// Adds what only the log holds of the transfers of release 0.1.0.
     Import(Import),
 }
@@ -225,6 +244,7 @@ pub(crate) enum HistoryQuery<'a> {
     GetImportStatus,
     PlanDeletion(DeletionBound),
     FindDeletedTransfer(DeletedRange),
+    FindLastDeletedTransfer,
     FindWriteTime { op: u64 },
     ListDeletionResults { end_op: u64 },
     ListAccountTransfers(AccountSearch),
@@ -252,6 +272,8 @@ impl<'a> HistoryQuery<'a> {
             DeletionBound::decode_item(decode_single_item(header, items)?).map(Self::PlanDeletion)
         } else if header.operation == Operation::FindDeletedTransfer as u8 {
             decode_single_item(header, items).map(Self::FindDeletedTransfer)
+        } else if header.operation == Operation::FindLastDeletedTransfer as u8 {
+            check_no_items(header, items).map(|()| Self::FindLastDeletedTransfer)
         } else if header.operation == Operation::FindWriteTime as u8 {
             Ok(Self::FindWriteTime { op: decode_single_item(header, items)? })
         } else if header.operation == Operation::ListDeletionResults as u8 {

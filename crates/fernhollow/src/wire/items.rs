@@ -6,7 +6,8 @@ use std::ops::Range;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::history::{
-    DeletedRange, DeletionPlan, DeletionResult, ImportStatus, LaterTotals, TransferSums,
+    DeletedRange, DeletionPlan, DeletionResult, ImportStatus, LastDeletedTransfer, LaterTotals,
+    TransferSums,
 };
 use crate::decisions::TransferStateBytes;
 use crate::records::{AccountState, Hold, Summary, TableUsage};
@@ -27,6 +28,7 @@ macro_rules! implement_reply_item {
 
 implement_reply_item! {
     u8, u64, u128, [u64; 2], Summary, Hold, TableUsage, DeletedRange, DeletionPlan, DeletionResult, ImportStatus,
+    LastDeletedTransfer,
     AccountState: 64..size_of::<AccountState>(),
     LaterTotals: AccountState::OPTIONAL_BYTES,
     TransferSums: 32..size_of::<TransferSums>(),

@@ -100,6 +100,7 @@ pub enum Operation {
     ListPostings = 27,
     /// A read of the op at which a statement from the timestamp in its item begins. The reply has that op and 0. If
     /// release 0.1.0 did not keep the timestamps that would tell, it has the first op after that release and 1.
+    /// During the load of a history, it can have that op and [`history::LOADING_HISTORY_FLAG`].
     FindTimeBoundary = 28,
     /// A read of the [`IndexPage`](old_index::IndexPage) that ends with the op in its item.
     ListIndexEntries = 29,
@@ -125,6 +126,10 @@ pub enum Operation {
     /// A write whose item is a [`PastWrite`], followed by a whole [`Operation::CreateAccounts`] or
     /// [`Operation::CreateTransfers`] request.
     LoadHistory = 38,
+    /// A read without items, of the [`LastDeletedTransfer`](history::LastDeletedTransfer).
+    FindLastDeletedTransfer = 39,
+    /// A write whose item is that record, which the ledger then keeps without the transfer.
+    StoreLastDeletedTransfer = 40,
 }
 
 define_records! {
@@ -294,7 +299,12 @@ pub enum Write<'a> {
 
 /// Returns whether `request` is a step of a deletion of history.
 pub(crate) fn is_deletion(request: &[u8]) -> bool {
-    let operations = [Operation::DeleteHistory as u8, Operation::StoreDeletionResults as u8];
+    let operations = [
+        Operation::DeleteHistory,
+        Operation::StoreDeletionResults,
+        Operation::StoreLastDeletedTransfer,
+    ]
+    .map(|operation| operation as u8);
     decode_request_header(request).is_ok_and(|(header, _)| operations.contains(&header.operation))
 }
 
@@ -329,6 +339,12 @@ impl<'a> Write<'a> {
             && JobWrite::OPERATIONS.contains(&header.operation)
         {
             JobWrite::decode(&header, items).map(Self::Job)
+        } else if is_current
+            && version >= THIRD_VERSION
+            && header.operation == Operation::StoreLastDeletedTransfer as u8
+        {
+            let write = decode_single_item(&header, items).map(HistoryWrite::StoreLastDeleted);
+            write.map(Self::History)
         } else if header.operation == Operation::PrefetchTransfers as u8 {
             decode_batch(&header, items).map(Self::PrefetchTransfers)
         } else if is_current && header.operation == Operation::UpdateAccounts as u8 {

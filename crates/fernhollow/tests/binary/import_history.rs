@@ -32,6 +32,15 @@ fn statements_balances_and_lookups_of_a_loaded_history_have_its_dates_and_ids() 
     (0..3).for_each(|replica| processes.kill_replica(replica));
     (0..3).for_each(|replica| processes.start_replica(replica).unwrap());
 
+    // The last loaded row is 50 days after `START_MS`.
+    assert_eq!(cluster.get_balance("2 --at-time 2024-01-01T00:00:00Z"), -1_000);
+    for command in ["balance 2 --at-time", "trial-balance --at-time", "statement 2 --to-time"] {
+        let command = format!("{command} 2025-01-01T00:00:00Z");
+        let output = cluster.build_client_command(&command).output().unwrap();
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && error.contains("has loaded a history"), "{error}");
+    }
+
     let (arguments, content) = ("history --control-sum 3000", build_file(3_000));
     cluster.expect_import_error(
         arguments,

@@ -508,16 +508,40 @@ fn time_boundary_after_the_last_deleted_write_is_the_first_kept_transfer() {
     }
 }
 
-/// An open bug: the ledger keeps the time of the last deleted write, which need not be a transfer.
 #[test]
-#[should_panic(expected = "the boundary counts as deleted")]
+fn last_deleted_transfer_outlives_its_record_and_later_deletions() {
+    for is_saved in [false, true] {
+        let mut ledger = create_ledger_after_reset(3);
+        assert_eq!(ledger.delete_and_store_last_transfer(2).op, 0);
+        // The batch spans pages of records.
+        let transfers = Vec::from_iter((1..=8_000).map(|id| build_transfer(ledger.now_ms, id)));
+        ledger.create_transfers(&transfers);
+        let (op, timestamp_ns) = (ledger.op.0, ledger.now_ms * 1_000_000);
+        ledger.create_accounts(&[build_account(3)]);
+        if is_saved {
+            ledger.take_checkpoint();
+        }
+        let last = ledger.delete_and_store_last_transfer(op + 1);
+        assert_eq!((last.op, last.end_index, last.timestamp_ns), (op, 8_000, timestamp_ns));
+
+        ledger.now_ms += 2 * YEAR_MS;
+        ledger.create_transfer(build_transfer(ledger.now_ms, 0));
+        ledger.take_checkpoint();
+        ledger.restore_checkpoint();
+        let later = ledger.delete_and_store_last_transfer(op + 2);
+        assert_eq!((later.end_op, later.op, later.end_index), (op + 2, op, 8_000));
+    }
+}
+
+#[test]
 fn time_boundary_ignores_a_deleted_write_without_transfers() {
-    let mut ledger = create_ledger_after_reset(2);
+    let mut ledger = create_ledger_after_reset(3);
     ledger.now_ms = START_MS + 40;
     ledger.create_accounts(&[build_account(3)]);
     assert_eq!(ledger.create_transfer(build_transfer(ledger.now_ms, 0)), TransferResult::Ok);
-    ledger.delete_before_op(6);
-    assert_eq!(ledger.find_time_boundary(START_MS + 30), 6, "the boundary counts as deleted");
+    ledger.delete_and_store_last_transfer(6);
+    let ops = [15, 20, 21, 30].map(|offset_ms| ledger.find_time_boundary(START_MS + offset_ms));
+    assert_eq!(ops, [1, 1, 6, 6]);
 }
 
 /// The accounts are in several groups, whose copies of totals are at different ops.

@@ -1,8 +1,9 @@
 //! The reads of the history that take several steps, as a client performs them.
 
 use fernhollow::wire::history::{
-    DeletionBound, DeletionPlan, DeletionRequest, ExportPage, ExportRange, HistoryCut, LaterTotals,
-    Progress, SummedAccount, TransferSums, decode_step, encode_query_at,
+    DeletionBound, DeletionPlan, DeletionRequest, ExportPage, ExportRange, HistoryCut,
+    LastDeletedTransfer, LaterTotals, Progress, SummedAccount, TransferSums, decode_step,
+    encode_query_at,
 };
 use fernhollow::wire::{Operation, ReplyError, decode_reply, encode_request};
 use fernhollow::{AccountState, ExportedTransfer, TransferState};
@@ -146,6 +147,17 @@ impl TestLedger {
         let plan = self.plan_deletion(DeletionBound::Op(OpNumber(0)));
         self.submit_deletion(plan.op, plan.end_timestamp_ns, 0).unwrap();
         plan
+    }
+
+    /// Like [`Self::delete_before_op`], with the step that version 3 has added.
+    pub(crate) fn delete_and_store_last_transfer(&mut self, op: u64) -> LastDeletedTransfer {
+        let request = DeletionRequest { awaits_plan: 1, ..DeletionRequest::without_plan(op) };
+        self.apply_deletion(request).unwrap();
+        let reply = self.read_query(&encode_request::<u8>(Operation::FindLastDeletedTransfer, &[]));
+        let (_, transfers) = decode_reply(&reply, 1, Some::<LastDeletedTransfer>).unwrap();
+        self.apply_edit(&encode_request(Operation::StoreLastDeletedTransfer, &transfers)).unwrap();
+        self.delete_before_op(op);
+        transfers[0]
     }
 
     pub(crate) fn delete_before_time(&mut self, time_ms: u64) -> Result<DeletionPlan, ReplyError> {

@@ -8,7 +8,6 @@ mod error;
 mod fetch_size;
 mod lineage;
 mod local_link;
-mod logged_request;
 mod long_poll;
 mod membership;
 mod operator;

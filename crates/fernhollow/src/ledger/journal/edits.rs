@@ -14,7 +14,7 @@ use crate::formats::SECOND_VERSION;
 use crate::ledger::checkpoint::ChunkKind;
 use crate::ledger::history::{IdWindow, MAX_LEAD_MS, WINDOW_MS};
 use crate::wire::MAX_BATCH_SIZE;
-use crate::wire::history::{DeletionRequest, ExportRange, HistoryCut, Import};
+use crate::wire::history::{DeletionRequest, ExportRange, HistoryCut, Import, LastDeletedTransfer};
 
 /// A write whose timestamp was below that of the write before.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -83,6 +83,9 @@ pub(in crate::ledger) struct HistoryEdits {
     deleted_times: Option<DeletedTimes>,
     #[serde(default, skip_serializing_if = "DeletionResults::is_empty")]
     pub(in crate::ledger) deletion_results: DeletionResults,
+    /// That of the latest deletion which has stored one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(in crate::ledger) last_deleted_transfer: Option<LastDeletedTransfer>,
     /// The ops that the latest imports cover without a gap.
     pub(in crate::ledger) imported_ops: Range<u64>,
     /// The earlier values of `imported_ops` that a declared gap has ended, in ascending order.
@@ -110,6 +113,7 @@ impl PartialEq for HistoryEdits {
             deleted_peak_ns,
             deleted_times,
             deletion_results,
+            last_deleted_transfer,
             imported_ops,
             earlier_imported_ops,
             partial_import,
@@ -124,6 +128,7 @@ impl PartialEq for HistoryEdits {
             && *deleted_peak_ns == other.deleted_peak_ns
             && *deleted_times == other.deleted_times
             && *deletion_results == other.deletion_results
+            && *last_deleted_transfer == other.last_deleted_transfer
             && *imported_ops == other.imported_ops
             && *earlier_imported_ops == other.earlier_imported_ops
             && *partial_import == other.partial_import
@@ -162,6 +167,11 @@ impl HistoryEdits {
             peak_ns = peak_ns.max(later_resets[0].previous_timestamp_ns);
         }
         DeletedTimes { end_ns: peak_ns.saturating_add(1), ..DeletedTimes::default() }
+    }
+
+    /// Returns the last transfer before `first_retained_op`, if that is stored.
+    pub(super) fn find_last_deleted_transfer(&self) -> Option<LastDeletedTransfer> {
+        self.last_deleted_transfer.filter(|transfer| transfer.end_op == self.first_retained_op)
     }
 
     /// Returns whether the first kept record can give a lower bound than [`DeletedTimes::end_ns`].

@@ -11,7 +11,7 @@ use super::transfer_chunks::visit_records;
 use super::{JournalView, StoredChunk, WriteTime, WriteTimes};
 use crate::ledger::checkpoint::{ChunkKind, split_op_key};
 use crate::ledger::history::{RecordRange, TransferRecord};
-use crate::wire::history::{DeletionBound, DeletionPlan, DeletionResult};
+use crate::wire::history::{DeletionBound, DeletionPlan, DeletionResult, LastDeletedTransfer};
 
 const SEARCH_READ_SIZE: usize = 8 * super::PAGE_SIZE;
 
@@ -72,10 +72,11 @@ impl TimeSearch<'_> {
         let end_op = next_reset.map_or(self.view.time.write_op + 1, |reset| reset.op);
         let ops = reset.op.max(edits.first_retained_op)..end_op;
         let follows_deleted_transfers = ops.start <= end_op
-            && edits
-                .get_deleted_times()
-                .last_run_end_ns
-                .is_some_and(|end_ns| end_ns <= timestamp_ns);
+            && match edits.find_last_deleted_transfer() {
+                Some(last) => last.op < reset.op || last.timestamp_ns < timestamp_ns,
+                None => (edits.get_deleted_times().last_run_end_ns)
+                    .is_some_and(|end_ns| end_ns <= timestamp_ns),
+            };
         if ops.start > reset.op
             && !follows_deleted_transfers
             && self
@@ -131,6 +132,41 @@ impl TimeSearch<'_> {
             has_transfers: has_transfers.into(),
             earlier_op,
         })
+    }
+
+    /// Returns `None` if the last deleted transfer is freed without a record of it, or is one of release 0.1.0.
+    pub(in crate::ledger) fn find_last_deleted_transfer(
+        &self,
+    ) -> Result<Option<LastDeletedTransfer>, CheckpointError> {
+        let edits = &self.view.edits;
+        let (first_op, end_op) = (edits.get_first_stored_op().max(1), edits.first_retained_op);
+        for run in self.list_runs(first_op..end_op).into_iter().rev() {
+            if let Some((transfer_end_op, _)) = self.find_transfer_end(run.ops)? {
+                let record = self.find_last_record(transfer_end_op - 1)?;
+                return Ok(record.map(|record| LastDeletedTransfer {
+                    end_op,
+                    op: record.op,
+                    end_index: u64::from(record.item_index) + 1,
+                    timestamp_ns: record.timestamp_ns,
+                }));
+            }
+        }
+        let earlier = match first_op {
+            1 => Some(LastDeletedTransfer::default()),
+            _ => edits.last_deleted_transfer.filter(|transfer| transfer.end_op >= first_op),
+        };
+        Ok(earlier.map(|transfer| LastDeletedTransfer { end_op, ..transfer }))
+    }
+
+    /// Returns the last record of `op`. No op spans two chunks.
+    fn find_last_record(&self, op: u64) -> Result<Option<TransferRecord>, CheckpointError> {
+        let records = match self.bisect_chunks(&(op..op + 1), |last_op, _| last_op >= op)? {
+            [_, Some(chunk)] => self.read_records(chunk, 0..chunk.get_size())?,
+            [_, None] => (self.unsaved_records.iter())
+                .rfind(|range| range.page.get_record(range.indexes.start).op <= op)
+                .map_or(Vec::new(), |range| range.iter_records().collect()),
+        };
+        Ok(records.into_iter().rfind(|record| record.op == op))
     }
 
     /// Returns whether `ops` have a transfer, or `None` if only the records that a checkpoint has freed could tell.

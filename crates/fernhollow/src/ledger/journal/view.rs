@@ -42,6 +42,9 @@ impl JournalView {
             first_complete_op: 1,
             first_imported_op: if is_imported || last_op == 0 { 0 } else { last_op + 1 },
             next_op,
+            deleted_end_index: (self.edits.find_last_deleted_transfer())
+                .filter(|transfer| transfer.op + 1 == transfer.end_op)
+                .map_or(0, |transfer| transfer.end_index),
         }
     }
 }
