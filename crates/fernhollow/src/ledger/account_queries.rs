@@ -105,8 +105,9 @@ impl Ledger {
             .saturating_add(PAGE_ACCOUNT_COUNT as u64)
             .min(self.accounts.count_accounts() as u64);
         let rows = first_row.min(end_row) as AccountRow..end_row as AccountRow;
-        let totals = Vec::from_iter(rows.clone().map(|row| self.totals.get_totals(row)));
-        let statuses = self.tables.statuses.list_statuses(rows.clone());
+        let totals =
+            Vec::from_iter(rows.clone().map(|row| self.balances.get_all_totals().get_totals(row)));
+        let statuses = self.balances.list_statuses(rows.clone());
         let user_data =
             Vec::from_iter(rows.clone().map(|row| self.accounts.get_user_data().get_value(row)));
         create_job(view, move |view| {

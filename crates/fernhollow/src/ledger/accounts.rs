@@ -30,6 +30,12 @@ pub(super) struct AccountFields {
 }
 
 impl AccountFields {
+    /// Returns whether the debits must not exceed the credits, or the reverse.
+    #[inline(always)]
+    pub(super) fn has_limit(&self) -> bool {
+        self.flags & Account::LIMIT_FLAGS != 0
+    }
+
     pub(super) fn to_account(self, user_data: u64) -> Account {
         let Self { id, ledger, code, flags } = self;
         Account { id, ledger, code, flags, user_data }
@@ -42,18 +48,17 @@ impl AccountFields {
 pub(super) struct StoredAccount {
     id: u128,
     pub(super) ledger: u32,
-    /// The row, and below it whether the debits must not exceed the credits.
+    /// The row, and below it [`AccountFields::has_limit`].
     row_and_limit: u32,
 }
 
 impl StoredAccount {
     #[inline(always)]
     pub(super) fn new(fields: AccountFields, row: AccountRow) -> Self {
-        let is_limited = fields.flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0;
         Self {
             id: fields.id,
             ledger: fields.ledger,
-            row_and_limit: row << 1 | u32::from(is_limited),
+            row_and_limit: row << 1 | u32::from(fields.has_limit()),
         }
     }
 

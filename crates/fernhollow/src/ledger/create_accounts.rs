@@ -27,6 +27,8 @@ impl Ledger {
             version: get_rule_version(context),
         };
         let (mut results, mut prefetched_count) = (Vec::with_capacity(accounts.len()), 0);
+        // A pending update shares the fields, which an insertion would then copy.
+        self.balances.get_all_totals();
         let mut table = self.accounts.begin_insertions();
         for chain in accounts.chunk_by(|account, _| rules.is_linked(account)) {
             let start = results.len();
@@ -41,10 +43,10 @@ impl Ledger {
             }
             for account in chain.iter().map(|account| remove_link(account.get())) {
                 let row = table.insert_account(&account);
-                self.totals.append_account();
+                self.balances.get_totals_mut().append_account();
                 if account.flags & Account::CREDITS_MUST_NOT_EXCEED_DEBITS != 0 {
                     let status = AccountStatus { has_credit_limit: 1, ..AccountStatus::new(row) };
-                    self.tables.statuses.set_status(status);
+                    self.balances.set_status(status, true);
                     self.size_estimate.add_status_count(1);
                 }
                 let term = digest::compute_account_term(account.id);

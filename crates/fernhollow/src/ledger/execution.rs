@@ -1,18 +1,17 @@
 //! The rules of transfers that depend on the [tables](super::tables), in the order of `docs/ledger.md`.
 //!
-//! A batch needs them if it is extended, or names an account with a status. Before its reply, it changes the holds, the
-//! references, and only the *deciding* accounts, whose totals or statuses a rule may read. The others follow in
-//! [`Ledger::complete_effects`].
+//! A batch needs them if it is extended, or if a status can affect a result. Before its reply, it changes the holds, the
+//! references, and only the *deciding* accounts: the limited ones, and those whose balance bounds an amount. The others
+//! follow in [`UnlimitedBalances::complete_effects`].
 
 use std::ops::Range;
 use std::time::Duration;
 
 use vsrlog::{ApplyContext, Deadline};
 
-use super::Ledger;
 use super::account_fields::FieldTable;
-use super::accounts::AccountRow;
-use super::batch::TransferBatch;
+use super::balances::{Balances, UnlimitedBalances};
+use super::batch::{TransferAccounts, TransferBatch};
 use super::chains::TransferExecutor;
 use super::digest::compute_transfer_term;
 use super::permissions::Permissions;
@@ -33,7 +32,7 @@ const RELEASE_FLAGS: u16 = Transfer::POST_PENDING | Transfer::VOID_PENDING;
 pub(super) struct Effect {
     pub(super) amounts: Amounts,
     /// For a post or a void, these two are those of the hold.
-    pub(super) rows: [AccountRow; 2],
+    pub(super) accounts: TransferAccounts,
     pub(super) code: u16,
     /// 1 if it has opened a hold, and -1 if it has closed one.
     hold_count_change: i8,
@@ -57,16 +56,19 @@ impl Effect {
     }
 
     fn get_posting(&self, side: usize) -> Posting {
-        (locate_total(self.rows[side], side), self.amounts.posted)
+        (locate_total(self.accounts.rows[side], side), self.amounts.posted)
     }
 }
 
-impl Ledger {
-    /// Adds the successful transfers of the batch to the counters, and to the accounts that decided nothing.
-    pub(super) fn complete_effects(&mut self) {
-        let Self { batch, effects, counters, tables, totals, postings, .. } = self;
-        let fields = self.accounts.get_fields();
-        tables.holds.update_deadlines();
+impl UnlimitedBalances {
+    /// Adds the successful transfers of `batch` to the sums, and to the accounts that decided nothing.
+    pub(super) fn complete_effects(
+        &mut self,
+        totals: &TotalTable,
+        batch: &TransferBatch,
+        fields: &FieldTable,
+    ) {
+        let (Self { statuses, sums, postings, .. }, effects) = (self, &batch.effects);
         postings.resize(postings.len().max(2 * effects.len()), Posting::default());
         let mut posting_count = 0;
         for start in (0..effects.len()).step_by(PREFETCH_GROUP_SIZE) {
@@ -80,34 +82,36 @@ impl Ledger {
                     & (batch.items[index].flags & COMPUTED_TERM_FLAGS != 0)
                     & (effects[index].amounts.posted != 0)
             });
-            fields.prefetch_rows(computed_indexes.clone().flat_map(|index| effects[index].rows));
-            let hold_rows = hold_indexes.clone().flat_map(|index| effects[index].rows);
-            tables.statuses.prefetch_statuses(hold_rows.clone());
+            fields.prefetch_rows(
+                computed_indexes.clone().flat_map(|index| effects[index].accounts.rows),
+            );
+            let hold_rows = hold_indexes.clone().flat_map(|index| effects[index].accounts.rows);
+            statuses.prefetch_statuses(hold_rows.clone());
             for index in indexes.filter(|&index| is_ok(index)) {
                 let effect = &effects[index];
-                counters.total_amount += u128::from(effect.amounts.posted);
-                counters.ok_transfer_count = counters.ok_transfer_count.saturating_add(1);
+                sums.total_amount += u128::from(effect.amounts.posted);
+                sums.ok_transfer_count += 1;
                 let has_prepared_term = batch.items[index].flags & COMPUTED_TERM_FLAGS == 0;
                 let term = batch.digest_terms[index] * u64::from(has_prepared_term);
-                counters.balance_digest = counters.balance_digest.wrapping_add(term);
+                sums.balance_digest = sums.balance_digest.wrapping_add(term);
                 for side in [DEBIT, CREDIT] {
                     postings[posting_count] = effect.get_posting(side);
                     posting_count +=
                         usize::from(!effect.are_deciding[side] & (effect.amounts.posted != 0));
                 }
             }
-            tables.statuses.prefetch_changes(hold_rows);
-            for Effect { rows, amounts, .. } in computed_indexes.map(|index| &effects[index]) {
+            statuses.prefetch_changes(hold_rows);
+            for Effect { accounts, amounts, .. } in computed_indexes.map(|index| &effects[index]) {
                 let term = compute_transfer_term(
-                    rows.map(|row| fields.get_fields(row).id),
+                    accounts.rows.map(|row| fields.get_fields(row).id),
                     amounts.posted,
                 );
-                counters.balance_digest = counters.balance_digest.wrapping_add(term);
+                sums.balance_digest = sums.balance_digest.wrapping_add(term);
             }
             for effect in hold_indexes.map(|index| &effects[index]) {
                 for side in [DEBIT, CREDIT].into_iter().filter(|&side| !effect.are_deciding[side]) {
-                    let (row, amount) = (effect.rows[side], effect.get_pending_change());
-                    tables.statuses.add_pending(row, side, amount, effect.hold_count_change);
+                    let (row, amount) = (effect.accounts.rows[side], effect.get_pending_change());
+                    statuses.add_pending(row, side, amount, effect.hold_count_change);
                 }
             }
         }
@@ -134,8 +138,9 @@ pub(super) struct TableExecutor<'a> {
     permissions: Permissions,
     batch: &'a TransferBatch,
     fields: &'a FieldTable,
-    totals: &'a mut TotalTable,
+    balances: &'a mut Balances,
     tables: &'a mut Tables,
+    /// It may omit the sums of the stage, unless those can make it overflow.
     total_amount: u128,
     /// For each transfer. It is valid if its result is `ok`.
     effects: &'a mut [Effect],
@@ -162,10 +167,12 @@ impl TransferExecutor for TableExecutor<'_> {
             let reversal = self.reversals.pop().expect("each linked transfer has added one");
             self.total_amount -= u128::from(effect.amounts.posted);
             for side in [DEBIT, CREDIT].into_iter().filter(|&side| effect.are_deciding[side]) {
-                self.totals.revert_posting(effect.get_posting(side));
+                self.balances.get_limited_totals().revert_posting(effect.get_posting(side));
                 if effect.changes_status() {
-                    let (row, amount) = (effect.rows[side], -effect.get_pending_change());
-                    self.tables.statuses.add_pending(row, side, amount, -effect.hold_count_change);
+                    let (row, amount) = (effect.accounts.rows[side], -effect.get_pending_change());
+                    let statuses =
+                        self.balances.get_statuses_mut(effect.accounts.are_limited[side]);
+                    statuses.add_pending(row, side, amount, -effect.hold_count_change);
                 }
             }
             if let Some(hold) = reversal.previous_hold {
@@ -183,18 +190,22 @@ impl<'a> TableExecutor<'a> {
         context: &'a ApplyContext,
         batch: &'a TransferBatch,
         fields: &'a FieldTable,
-        totals: &'a mut TotalTable,
+        balances: &'a mut Balances,
         tables: &'a mut Tables,
         total_amount: u128,
         effects: &'a mut Vec<Effect>,
     ) -> Self {
+        // This completes the stage, so that those accounts are current and belong to this thread.
+        if !batch.balancing_rows.is_empty() {
+            balances.get_all_totals();
+        }
         effects.resize(batch.items.len(), Effect::default());
         Self {
             context,
             permissions: Permissions::default(),
             batch,
             fields,
-            totals,
+            balances,
             tables,
             total_amount,
             effects,
@@ -214,13 +225,13 @@ impl<'a> TableExecutor<'a> {
             select_indexes(indexes.clone(), move |index| batch.items[index].flags & flags != 0)
         };
         let (mut rows, mut row_count) = ([0; 4 * PREFETCH_GROUP_SIZE], 0);
-        let mut add_rows = |account_rows: [AccountRow; 2]| {
-            for row in account_rows {
-                rows[row_count] = row;
-                row_count += usize::from(self.is_deciding(row));
+        let mut add_rows = |accounts: TransferAccounts| {
+            for side in [DEBIT, CREDIT] {
+                rows[row_count] = accounts.rows[side];
+                row_count += usize::from(accounts.are_limited[side]);
             }
         };
-        batch.accounts[indexes.clone()].iter().for_each(|accounts| add_rows(accounts.rows));
+        batch.accounts[indexes.clone()].iter().copied().for_each(&mut add_rows);
         let get_hold_id = |index: usize| match batch.get_optional_fields(index).pending_id {
             0 => batch.items[index].id,
             pending_id => pending_id,
@@ -234,17 +245,31 @@ impl<'a> TableExecutor<'a> {
         for index in select_transfers(RELEASE_FLAGS) {
             if let Some(hold) = tables.holds.find_hold(batch.get_optional_fields(index).pending_id)
             {
-                add_rows(hold.rows);
+                add_rows(self.get_hold_accounts(&hold));
             }
         }
-        rows[..row_count].iter().for_each(|&row| self.totals.prefetch_totals(row));
-        tables.statuses.prefetch_statuses(rows[..row_count].iter().copied());
+        rows[..row_count]
+            .iter()
+            .for_each(|&row| self.balances.get_limited_totals().prefetch_totals(row));
+        self.balances.get_statuses(true).prefetch_statuses(rows[..row_count].iter().copied());
+    }
+
+    #[inline(always)]
+    fn get_hold_accounts(&self, hold: &OpenHold) -> TransferAccounts {
+        let are_limited = hold.rows.map(|row| self.balances.has_limited_status(row));
+        TransferAccounts { rows: hold.rows, are_limited }
+    }
+
+    #[inline(always)]
+    fn get_status(&self, accounts: &TransferAccounts, side: usize) -> AccountStatus {
+        self.balances.get_statuses(accounts.are_limited[side]).get_status(accounts.rows[side])
     }
 
     /// No transfer changes the result.
     #[inline(always)]
-    fn is_deciding(&self, row: AccountRow) -> bool {
-        self.batch.may_read_balance(row) | self.tables.statuses.is_restricted(row)
+    fn is_deciding(&self, accounts: &TransferAccounts, side: usize) -> bool {
+        accounts.are_limited[side]
+            | self.batch.balancing_rows.binary_search(&accounts.rows[side]).is_ok()
     }
 
     /// Changes nothing unless it succeeds.
@@ -253,30 +278,33 @@ impl<'a> TableExecutor<'a> {
         let TransferItem { id, amount, ledger, code, flags, .. } = self.batch.items[index];
         let mut transfer =
             Transfer { id, amount, ledger, code, flags, ..self.batch.get_optional_fields(index) };
-        let (mut rows, mut resolved_hold) = (self.batch.accounts[index].rows, None);
+        let (mut accounts, mut resolved_hold) = (self.batch.accounts[index], None);
         if transfer.has_flag(RELEASE_FLAGS) {
             let hold = resolved_hold.insert(self.resolve_hold(index, &transfer)?);
-            (rows, transfer.ledger, transfer.code) = (hold.rows, hold.ledger, hold.code);
+            (transfer.ledger, transfer.code) = (hold.ledger, hold.code);
+            accounts = self.get_hold_accounts(hold);
         }
         let Transfer { ledger, code, reference, .. } = transfer;
         let has_reference = transfer.has_flag(Transfer::UNIQUE_REFERENCE);
         if has_reference && self.tables.references.find_transfer_id(ledger, reference).is_some() {
             return Err(TransferResult::DuplicateReference);
         }
-        let are_restricted = rows.map(|row| self.tables.statuses.is_restricted(row));
+        let are_restricted = accounts.rows.map(|row| self.balances.is_restricted(row));
         if are_restricted != [false; 2] && !transfer.has_flag(Transfer::VOID_PENDING) {
-            check_controls(&rows.map(|row| self.tables.statuses.get_status(row)))?;
+            let get_flags = |side: usize| match are_restricted[side] {
+                true => self.get_status(&accounts, side).controls.flags,
+                false => 0,
+            };
+            check_controls([DEBIT, CREDIT].map(get_flags))?;
         }
         let (amounts, new_hold) = match resolved_hold {
             Some(hold) => plan_release(&transfer, hold),
-            None => self.plan_transfer(&transfer, rows),
+            None => self.plan_transfer(&transfer, &accounts),
         };
         let total_amount = (self.total_amount.checked_add(amounts.posted.into()))
             .ok_or(TransferResult::Overflow)?;
         if !transfer.has_flag(RELEASE_FLAGS) {
-            let has_debit_limit = self.batch.accounts[index].are_deciding[DEBIT];
-            let amount = amounts.posted + amounts.held;
-            self.check_account_limits(&transfer, rows, has_debit_limit, amount)?;
+            self.check_account_limits(&transfer, &accounts, amounts.posted + amounts.held)?;
         }
         self.check_table_limits(&transfer)?;
 
@@ -284,13 +312,13 @@ impl<'a> TableExecutor<'a> {
         let hold_count = self.tables.holds.count_holds();
         let previous_hold = new_hold.map(|hold| self.tables.holds.set_hold(hold));
         let hold_count_change = self.tables.holds.count_holds().wrapping_sub(hold_count) as i8;
-        let are_deciding = rows.map(|row| self.is_deciding(row));
-        let effect = Effect { amounts, rows, code, hold_count_change, are_deciding };
+        let are_deciding = [DEBIT, CREDIT].map(|side| self.is_deciding(&accounts, side));
+        let effect = Effect { amounts, accounts, code, hold_count_change, are_deciding };
         for side in [DEBIT, CREDIT].into_iter().filter(|&side| are_deciding[side]) {
-            self.totals.add_posting(effect.get_posting(side));
+            self.balances.get_limited_totals().add_posting(effect.get_posting(side));
             if effect.changes_status() {
-                self.tables.statuses.add_pending(
-                    rows[side],
+                self.balances.get_statuses_mut(accounts.are_limited[side]).add_pending(
+                    accounts.rows[side],
                     side,
                     effect.get_pending_change(),
                     hold_count_change,
@@ -340,7 +368,7 @@ impl<'a> TableExecutor<'a> {
     /// Returns how much `side` of an account can take until it exceeds the other side by `margin`, or `None` if
     /// it already does by more.
     fn compute_headroom(&self, status: &AccountStatus, side: usize, margin: u64) -> Option<u128> {
-        let totals = self.totals.get_totals(status.row);
+        let totals = self.balances.get_limited_totals().get_totals(status.row);
         let totals = [totals.debits, totals.credits];
         let limit = totals[1 - side].saturating_add(margin.into());
         limit.checked_sub(totals[side])?.checked_sub(status.pending[side])
@@ -351,14 +379,14 @@ impl<'a> TableExecutor<'a> {
     fn plan_transfer(
         &self,
         transfer: &Transfer,
-        rows: [AccountRow; 2],
+        accounts: &TransferAccounts,
     ) -> (Amounts, Option<OpenHold>) {
         let &Transfer { id, mut amount, ledger, code, timeout_s, .. } = transfer;
         for (side, flag) in
             [(DEBIT, Transfer::BALANCING_DEBIT), (CREDIT, Transfer::BALANCING_CREDIT)]
         {
             if transfer.has_flag(flag) {
-                let status = self.tables.statuses.get_status(rows[side]);
+                let status = self.get_status(accounts, side);
                 let balance = self.compute_headroom(&status, side, 0).unwrap_or(0);
                 amount = balance.min(amount.into()) as u64;
             }
@@ -370,6 +398,7 @@ impl<'a> TableExecutor<'a> {
             0 => 0,
             _ => self.context.compute_deadline(Duration::from_secs(timeout_s.into())).0,
         };
+        let rows = accounts.rows;
         let hold =
             OpenHold { id, remaining_amount: amount, deadline_ns, rows, ledger, code, reserved: 0 };
         (Amounts { held: amount, ..Amounts::default() }, Some(hold))
@@ -379,25 +408,30 @@ impl<'a> TableExecutor<'a> {
     fn check_account_limits(
         &self,
         transfer: &Transfer,
-        rows: [AccountRow; 2],
-        has_debit_limit: bool,
+        accounts: &TransferAccounts,
         amount: u64,
     ) -> Result<(), TransferResult> {
-        let has_headroom = |side: usize| {
-            let status = self.tables.statuses.get_status(rows[side]);
-            self.compute_headroom(&status, side, status.controls.overdraft_limit)
-                >= Some(amount.into())
+        let check_side = |side: usize, failure| {
+            let status = self.get_status(accounts, side);
+            let limited_side = if status.has_credit_limit != 0 { CREDIT } else { DEBIT };
+            let is_permitted = side != limited_side
+                || self.compute_headroom(&status, side, status.controls.overdraft_limit)
+                    >= Some(amount.into())
                 || transfer.has_flag(Transfer::ALLOW_OVERDRAFT)
                     && self.permissions.permits_overdraft(
-                        self.fields.get_fields(rows[side]).flags,
+                        self.fields.get_fields(status.row).flags,
                         status.controls,
-                    )
+                    );
+            require_that(is_permitted, failure)
         };
-        require_that(!has_debit_limit || has_headroom(DEBIT), TransferResult::ExceedsCredits)?;
-        let (statuses, row) = (&self.tables.statuses, rows[CREDIT]);
-        let has_credit_limit =
-            statuses.is_restricted(row) && statuses.get_status(row).has_credit_limit != 0;
-        require_that(!has_credit_limit || has_headroom(CREDIT), TransferResult::ExceedsDebits)
+        if accounts.are_limited[DEBIT] {
+            check_side(DEBIT, TransferResult::ExceedsCredits)?;
+        }
+        // An account with a credit limit is restricted.
+        if self.balances.is_restricted(accounts.rows[CREDIT]) && accounts.are_limited[CREDIT] {
+            check_side(CREDIT, TransferResult::ExceedsDebits)?;
+        }
+        Ok(())
     }
 
     #[inline(always)]
@@ -415,7 +449,7 @@ impl<'a> TableExecutor<'a> {
     }
 }
 
-fn check_controls(statuses: &[AccountStatus; 2]) -> Result<(), TransferResult> {
+fn check_controls(control_flags: [u32; 2]) -> Result<(), TransferResult> {
     let rules = [
         (DEBIT, AccountControls::CLOSED, TransferResult::DebitAccountClosed),
         (CREDIT, AccountControls::CLOSED, TransferResult::CreditAccountClosed),
@@ -423,7 +457,7 @@ fn check_controls(statuses: &[AccountStatus; 2]) -> Result<(), TransferResult> {
         (CREDIT, AccountControls::CREDITS_FROZEN, TransferResult::CreditsFrozen),
     ];
     rules.into_iter().try_for_each(|(side, flag, failure)| {
-        require_that(statuses[side].controls.flags & flag == 0, failure)
+        require_that(control_flags[side] & flag == 0, failure)
     })
 }
 

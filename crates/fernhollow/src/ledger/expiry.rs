@@ -7,6 +7,7 @@ use vsrlog::ApplyContext;
 
 use super::Ledger;
 use super::history::{RecordDetails, RecordExtras, TransferRecord};
+use super::journal::iter_sampled_offsets;
 use super::tables::OpenHold;
 use crate::records::{Transfer, compose_generated_id};
 use crate::results::TransferResult;
@@ -38,10 +39,7 @@ impl Ledger {
     /// Releases as many of the expired holds as a batch has transfers, ordered by deadline and then by id.
     pub(super) fn release_expired_holds(&mut self, context: &ApplyContext) {
         let holds = &self.tables.holds;
-        let expired_holds: Vec<_> = (holds.iter_deadlines().take(MAX_BATCH_SIZE))
-            .take_while(|&(deadline, _)| context.has_reached(deadline))
-            .map(|(_, id)| holds.find_hold(id).expect("each deadline has a hold"))
-            .collect();
+        let expired_holds = Vec::from_iter(holds.iter_expired_holds(context).take(MAX_BATCH_SIZE));
         if expired_holds.is_empty() {
             return;
         }
@@ -52,7 +50,9 @@ impl Ledger {
         for hold in &expired_holds {
             self.tables.holds.set_hold(OpenHold::create_tombstone(hold.id));
             for (side, row) in hold.rows.into_iter().enumerate() {
-                self.tables.statuses.add_pending(row, side, -i128::from(hold.remaining_amount), -1);
+                let statuses =
+                    self.balances.get_statuses_mut(self.balances.has_limited_status(row));
+                statuses.add_pending(row, side, -i128::from(hold.remaining_amount), -1);
             }
         }
         self.tables.holds.update_deadlines();
@@ -74,7 +74,12 @@ impl Ledger {
             let transfer = Transfer { pending_id, ..Transfer::default() };
             RecordExtras { raw_fields: None, details: RecordDetails::new(&transfer) }
         };
-        let records = records.map(|record| (record, self.hasher.hash_id(record.id)));
-        self.history.insert_records(records, build_extras);
+        self.history.insert_records(records, &self.hasher, build_extras);
+        let offsets = iter_sampled_offsets(context.op.0, expired_holds.len());
+        let rows = offsets.flat_map(|offset| expired_holds[offset].rows);
+        let is_limited = |row| self.accounts.get_fields().get_fields(row).has_limit();
+        let samples = rows.map(|row| self.balances.sample_account(row, is_limited(row))).collect();
+        self.balances
+            .run_update(|state, totals| state.append_samples(totals, context.op.0, samples));
     }
 }

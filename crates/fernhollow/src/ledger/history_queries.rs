@@ -315,8 +315,12 @@ impl Ledger {
             (row, LaterTotals { state: state.unwrap_or_default(), op, is_pending: 0 })
         })
         .unzip();
-        let unsaved_samples =
-            (rows.len() == 1).then(|| (Arc::clone(&self.captured_samples), self.samples.clone()));
+        let unsaved_samples = (rows.len() == 1).then(|| {
+            (
+                Arc::clone(&self.captured_samples),
+                self.balances.get_stage().get_state().samples.clone(),
+            )
+        });
         create_job(view, move |view| {
             let progress = view.begin_progress(op.saturating_add(1));
             if progress.next_op < progress.first_retained_op {

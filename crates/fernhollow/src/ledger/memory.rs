@@ -53,9 +53,9 @@ pub(super) fn compute_part_bytes(part: &JobPart<'_>) -> u64 {
         + reference_count as u64 * BYTES_PER_REFERENCE
 }
 
-pub(super) fn compute_table_bytes(tables: &Tables) -> u64 {
+pub(super) fn compute_table_bytes(tables: &Tables, status_count: u64) -> u64 {
     tables.holds.count_holds() * BYTES_PER_HOLD
-        + tables.statuses.count_statuses() * BYTES_PER_STATUS
+        + status_count * BYTES_PER_STATUS
         + tables.references.count_references() * BYTES_PER_REFERENCE
 }
 

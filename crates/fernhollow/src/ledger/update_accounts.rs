@@ -40,7 +40,8 @@ impl Ledger {
             return AccountResult::ReservedField;
         }
         let Some(row) = row else { return AccountResult::AccountNotFound };
-        let (status, totals) = (self.tables.statuses.get_status(row), self.totals.get_totals(row));
+        let (status, totals) =
+            (self.balances.get_status(row), self.balances.get_all_totals().get_totals(row));
         let controls =
             AccountControls { overdraft_limit, version: expected_version.wrapping_add(1), flags };
         let is_closing = flags & AccountControls::CLOSED != 0;
@@ -63,7 +64,8 @@ impl Ledger {
         } else if is_closing && status.hold_count != 0 {
             AccountResult::AccountHasOpenHolds
         } else {
-            self.tables.statuses.set_status(AccountStatus { controls, ..status });
+            let is_limited = account_flags & Account::LIMIT_FLAGS != 0;
+            self.balances.set_status(AccountStatus { controls, ..status }, is_limited);
             AccountResult::Ok
         }
     }

@@ -46,7 +46,7 @@ pub(super) fn report_failed_growth(size: usize, error: &io::Error) -> ! {
     panic!("cannot map {size} bytes of memory for a table of the ledger: {error}")
 }
 
-impl<T: FromZeros + Copy> Column<T> {
+impl<T: FromZeros> Column<T> {
     /// Creates an empty column and starts its background thread.
     pub(crate) fn new() -> io::Result<Self> {
         let mut column = Self { prefaulter: Some(Prefaulter::start()?), ..Self::new_sparse()? };
@@ -57,7 +57,7 @@ impl<T: FromZeros + Copy> Column<T> {
 
     /// Creates an empty column in which only the 4 KiB pages that are written take memory.
     pub(crate) fn new_sparse() -> io::Result<Self> {
-        const { assert!(align_of::<T>() <= 4096) };
+        const { assert!(align_of::<T>() <= 4096 && !std::mem::needs_drop::<T>()) };
         let mapping = Arc::new(Mapping::new(0)?);
         Ok(Self {
             start: mapping.get_start(),
@@ -153,7 +153,7 @@ impl<T: FromZeros + Copy> Column<T> {
     }
 }
 
-impl<T: FromZeros + Copy> Deref for Column<T> {
+impl<T: FromZeros> Deref for Column<T> {
     type Target = [T];
 
     #[inline]
@@ -165,7 +165,7 @@ impl<T: FromZeros + Copy> Deref for Column<T> {
     }
 }
 
-impl<T: FromZeros + Copy> DerefMut for Column<T> {
+impl<T: FromZeros> DerefMut for Column<T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut [T] {
         // SAFETY: as in `deref`, and `&mut self` excludes every other reference to the rows.

@@ -23,6 +23,7 @@ mod rules;
 mod second_format;
 mod simulation;
 mod space;
+mod staging;
 mod statements;
 mod steps;
 mod store;

@@ -14,6 +14,7 @@ const LATER_FORMAT_TESTS: &[&str] = &[
     "payment_model::",
     "payments::",
     "space::",
+    "staging::",
     "statements::",
     "write_times::",
     "deletion::unfinished_deletion_finds_its_transfer_after_a_later_one_has_freed_it",

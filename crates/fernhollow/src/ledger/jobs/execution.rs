@@ -126,7 +126,7 @@ impl Ledger {
             let packed = decode_transfer_request(&request).expect("a page is a valid batch");
             self.preparer.prepare_batch(&packed, &self.accounts, &mut self.batch);
             self.decide_batch(context, permissions, IdSource::Ledger);
-            self.record_transfers(context.op);
+            self.record_transfers();
         }
         let mut executed = (transfers.iter().zip(&self.batch.results))
             .map(|(transfer, &result)| RowResult { result, transfer_id: Some(transfer.id) });

@@ -3,9 +3,10 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
+use vsrlog::{Checkpoint, CheckpointError};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::change_log::{ChangeLog, ChangeNumber, StoredRow};
+use super::change_log::{ChangeLog, ChangeNumber, StoredRow, read_rows};
 use crate::ledger::accounts::AccountRow;
 use crate::ledger::checkpoint::{GROUP_ACCOUNTS, Group, TableGroup};
 use crate::records::AccountControls;
@@ -49,12 +50,12 @@ impl StoredRow for AccountStatus {
     }
 }
 
+pub(in crate::ledger) type StatusChanges = ChangeLog<AccountStatus>;
+
 #[derive(Default)]
 pub(in crate::ledger) struct StatusTable {
     /// A bit for each row, set if it has a status.
     presence: Vec<u64>,
-    /// A bit for each row, set if it is frozen, closed or has a credit limit. It ends after the last that ever was.
-    restrictions: Vec<u64>,
     /// For each word of `presence`, the statuses of its bits in their order.
     lists: Vec<Vec<(AccountStatus, ChangeNumber)>>,
     status_count: u64,
@@ -62,6 +63,37 @@ pub(in crate::ledger) struct StatusTable {
 }
 
 impl StatusTable {
+    pub(in crate::ledger) fn read_from(
+        checkpoint: &Checkpoint,
+        account_count: usize,
+    ) -> Result<Self, CheckpointError> {
+        let mut table = Self::default();
+        for group in 0..account_count.div_ceil(GROUP_ACCOUNTS) {
+            read_rows(checkpoint, group)?
+                .for_each(|row| table.store_status(row, ChangeNumber::default()));
+        }
+        Ok(table)
+    }
+
+    /// Moves the statuses whose row satisfies `is_moved` to a new table. None may have changed since it was read.
+    pub(in crate::ledger) fn split_statuses(
+        &mut self,
+        is_moved: impl Fn(AccountRow) -> bool,
+    ) -> Self {
+        let mut moved = Self::default();
+        for &status in self.iter_statuses().filter(|status| is_moved(status.row)) {
+            moved.store_status(status, ChangeNumber::default());
+        }
+        for status in moved.iter_statuses() {
+            self.store_status(AccountStatus::new(status.row), ChangeNumber::default());
+        }
+        moved
+    }
+
+    pub(in crate::ledger) fn iter_statuses(&self) -> impl Iterator<Item = &AccountStatus> {
+        self.lists.iter().flatten().map(|entry| &entry.0)
+    }
+
     #[inline]
     pub(in crate::ledger) fn count_statuses(&self) -> u64 {
         self.status_count
@@ -70,12 +102,6 @@ impl StatusTable {
     #[inline(always)]
     pub(in crate::ledger) fn has_status(&self, row: AccountRow) -> bool {
         self.presence.get(row as usize / 64).is_some_and(|word| word >> (row % 64) & 1 != 0)
-    }
-
-    /// Returns whether a rule can refuse a transfer because of the status of `row`, apart from its pending debits.
-    #[inline(always)]
-    pub(in crate::ledger) fn is_restricted(&self, row: AccountRow) -> bool {
-        self.restrictions.get(row as usize / 64).is_some_and(|word| word >> (row % 64) & 1 != 0)
     }
 
     /// Returns the index of the list for `row`, which must exist, and the index in that list.
@@ -155,15 +181,11 @@ impl StatusTable {
 
     /// Does the same for a status that a checkpoint or the change with `number` already has.
     #[inline]
-    pub(super) fn store_status(&mut self, status: AccountStatus, number: ChangeNumber) {
+    fn store_status(&mut self, status: AccountStatus, number: ChangeNumber) {
         let row = status.row;
         if row as usize / 64 >= self.lists.len() {
             self.lists.resize_with(row as usize / 64 + 1, Vec::new);
             self.presence.resize(self.lists.len(), 0);
-        }
-        if self.is_restricted(row) != (status.controls.flags | status.has_credit_limit != 0) {
-            self.restrictions.resize(self.restrictions.len().max(row as usize / 64 + 1), 0);
-            self.restrictions[row as usize / 64] ^= 1 << (row % 64);
         }
         let (was_present, is_present) = (self.has_status(row), !status.is_tombstone());
         let (list_index, index) = self.locate_status(row);
@@ -187,7 +209,7 @@ impl StatusTable {
         self.status_count = self.status_count + u64::from(is_present) - u64::from(was_present);
     }
 
-    pub(super) fn take_changes(&mut self) -> ChangeLog<AccountStatus> {
+    pub(in crate::ledger) fn take_changes(&mut self) -> StatusChanges {
         self.changes.take_changes()
     }
 }

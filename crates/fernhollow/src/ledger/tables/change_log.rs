@@ -14,7 +14,9 @@ use crate::ledger::checkpoint::{Group, build_format_error, select_first_merged_r
 /// The log grows by this many changes at a time, so that no append copies it.
 const BLOCK_SIZE: usize = 4_096;
 
-pub(super) trait StoredRow: FromBytes + IntoBytes + Immutable + Copy {
+pub(in crate::ledger) trait StoredRow:
+    FromBytes + IntoBytes + Immutable + Copy
+{
     fn get_key(&self) -> u128;
     fn get_group_index(&self) -> usize;
     fn get_group(index: usize) -> Group;
@@ -28,7 +30,7 @@ pub(super) struct ChangeNumber(u64);
 
 /// A key has at most two changes: the removal of the row that the previous checkpoint has, and a new row.
 #[derive(Default)]
-pub(super) struct ChangeLog<R> {
+pub(in crate::ledger) struct ChangeLog<R> {
     /// Each change is a version, and whether its key was absent before. The tombstone of an absent key is a free slot.
     blocks: Vec<Vec<(Unalign<R>, bool)>>,
     slot_count: usize,
@@ -79,6 +81,12 @@ impl<R: StoredRow> ChangeLog<R> {
         let captured_slot_count = self.captured_slot_count + self.slot_count as u64;
         let (blocks, slot_count, free_indexes) = Default::default();
         std::mem::replace(self, Self { blocks, slot_count, free_indexes, captured_slot_count })
+    }
+
+    /// Returns the union of two results of [`Self::take_changes`] that have no key in common.
+    pub(in crate::ledger) fn join_changes(mut self, other: Self) -> Self {
+        self.blocks.extend(other.blocks);
+        self
     }
 
     /// Adds the changes to the previous checkpoint. Each of `whole_groups` is merged into one run, which

@@ -1,12 +1,12 @@
 //! The open holds, by id and by deadline.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use vsrlog::Deadline;
+use vsrlog::{ApplyContext, Deadline};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::change_log::{ChangeLog, ChangeNumber, StoredRow};
@@ -69,13 +69,21 @@ impl StoredRow for OpenHold {
     }
 }
 
+/// The holds with one deadline, which the holds of a batch usually share.
+#[derive(Default)]
+struct DeadlineGroup {
+    /// In any order, and possibly repeated. Up to three quarters of them belong to closed holds.
+    ids: Vec<u128>,
+    hold_count: usize,
+}
+
 #[derive(Default)]
 pub(in crate::ledger) struct HoldTable {
     /// Empty until the first insertion.
     shards: Vec<HashTable<(OpenHold, ChangeNumber)>>,
     hasher: RandomState,
     hold_count: u64,
-    deadlines: BTreeSet<(Deadline, u128)>,
+    deadlines: BTreeMap<Deadline, DeadlineGroup>,
     /// The elements that `deadlines` has yet to gain (true) or to lose, in order.
     deadline_changes: Vec<((Deadline, u128), bool)>,
     total_amount: u128,
@@ -142,13 +150,27 @@ impl HoldTable {
         Some(hold)
     }
 
-    pub(super) fn find_next_deadline(&self) -> Option<Deadline> {
-        self.deadlines.first().map(|&(deadline, _)| deadline)
+    pub(in crate::ledger) fn find_next_deadline(&self) -> Option<Deadline> {
+        self.deadlines.first_key_value().map(|(&deadline, _)| deadline)
     }
 
-    /// Yields the deadline and the id of each hold that expires, in ascending order.
-    pub(in crate::ledger) fn iter_deadlines(&self) -> impl Iterator<Item = (Deadline, u128)> {
-        self.deadlines.iter().copied()
+    /// Returns the open holds with `ids` that have `deadline`, in ascending order of their ids.
+    fn list_open_holds(&self, deadline: Deadline, ids: &[u128]) -> Vec<OpenHold> {
+        let holds = ids.iter().filter_map(|&id| self.find_hold(id));
+        let mut holds = Vec::from_iter(holds.filter(|hold| hold.deadline_ns == deadline.0));
+        holds.sort_unstable_by_key(|hold| hold.id);
+        holds.dedup_by_key(|hold| hold.id);
+        holds
+    }
+
+    /// Yields the holds whose deadline `context` has reached, ordered by that and then by id.
+    pub(in crate::ledger) fn iter_expired_holds(
+        &self,
+        context: &ApplyContext,
+    ) -> impl Iterator<Item = OpenHold> {
+        let groups =
+            self.deadlines.iter().take_while(|&(&deadline, _)| context.has_reached(deadline));
+        groups.flat_map(|(&deadline, group)| self.list_open_holds(deadline, &group.ids))
     }
 
     /// Replaces the hold with `hold.id`, and returns the previous one. Either may be a tombstone.
@@ -157,14 +179,28 @@ impl HoldTable {
         self.replace_entry(hold, |changes, previous| changes.record_change(previous, hold))
     }
 
+    #[inline]
     pub(in crate::ledger) fn update_deadlines(&mut self) {
-        for (element, is_added) in self.deadline_changes.drain(..) {
-            if is_added {
-                self.deadlines.insert(element)
-            } else {
-                self.deadlines.remove(&element)
-            };
+        let mut all_changes = std::mem::take(&mut self.deadline_changes);
+        for changes in all_changes.chunk_by(|first, second| first.0.0 == second.0.0) {
+            let deadline = changes[0].0.0;
+            let group = self.deadlines.entry(deadline).or_default();
+            let added_ids = changes.iter().filter(|change| change.1).map(|change| change.0.1);
+            let added_count = added_ids.clone().count();
+            group.ids.reserve_exact(if group.ids.is_empty() { added_count } else { 0 });
+            group.ids.extend(added_ids);
+            group.hold_count = group.hold_count + added_count - (changes.len() - added_count);
+            if group.hold_count == 0 {
+                self.deadlines.remove(&deadline);
+            } else if group.hold_count < group.ids.len() / 4 {
+                // The table already has the later changes. A hold that they reopen is added again by them.
+                let ids = std::mem::take(&mut group.ids);
+                let ids = self.list_open_holds(deadline, &ids).iter().map(|hold| hold.id).collect();
+                self.deadlines.entry(deadline).and_modify(|group| group.ids = ids);
+            }
         }
+        all_changes.clear();
+        self.deadline_changes = all_changes;
     }
 
     /// Adds a hold that a checkpoint already has.
@@ -201,10 +237,11 @@ impl HoldTable {
         }
         self.hold_count -= u64::from(previous.is_some());
         let previous = previous.unwrap_or(OpenHold::create_tombstone(hold.id));
-        if previous.deadline_ns != 0 {
+        let changes_deadline = previous.deadline_ns != hold.deadline_ns;
+        if changes_deadline && previous.deadline_ns != 0 {
             self.deadline_changes.push(((Deadline(previous.deadline_ns), hold.id), false));
         }
-        if hold.deadline_ns != 0 {
+        if changes_deadline && hold.deadline_ns != 0 {
             self.deadline_changes.push(((Deadline(hold.deadline_ns), hold.id), true));
         }
         self.total_amount += u128::from(hold.remaining_amount);

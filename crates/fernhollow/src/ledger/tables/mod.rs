@@ -13,12 +13,11 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use vsrlog::{ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, Deadline};
 
-pub(super) use self::account_status::{AccountStatus, StatusTable};
-use self::change_log::{ChangeLog, ChangeNumber, read_rows};
+pub(super) use self::account_status::{AccountStatus, StatusChanges, StatusTable};
+use self::change_log::{ChangeLog, read_rows};
 pub(super) use self::holds::{HoldTable, OpenHold};
 pub(super) use self::references::MAX_REFERENCE_COUNT;
 use self::references::{ReferenceSnapshot, ReferenceTable};
-use super::checkpoint::GROUP_ACCOUNTS;
 use crate::formats::SECOND_VERSION;
 use crate::records::{TableLimits, TableUsage};
 
@@ -28,7 +27,6 @@ const HOLDS_PER_OBSOLETE_VERSION: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Tables {
-    pub(super) statuses: StatusTable,
     pub(super) holds: HoldTable,
     pub(super) references: ReferenceTable,
     pub(super) expired_hold_count: u64,
@@ -57,7 +55,7 @@ impl TableHeader {
 
 pub(super) struct TableSnapshot {
     pub(super) header: TableHeader,
-    statuses: ChangeLog<AccountStatus>,
+    statuses: StatusChanges,
     holds: ChangeLog<OpenHold>,
     hold_count: usize,
     references: ReferenceSnapshot,
@@ -97,8 +95,8 @@ impl Tables {
         self.holds.find_next_deadline().into_iter().chain(cleanup).min()
     }
 
-    /// Returns the changes since the previous capture.
-    pub(super) fn capture_changes(&mut self) -> TableSnapshot {
+    /// Returns the changes since the previous capture, together with those of `statuses`.
+    pub(super) fn capture_changes(&mut self, statuses: StatusChanges) -> TableSnapshot {
         let header = TableHeader {
             expired_hold_count: self.expired_hold_count,
             reference_numbers: self.references.get_numbers(),
@@ -107,7 +105,7 @@ impl Tables {
         };
         TableSnapshot {
             header,
-            statuses: self.statuses.take_changes(),
+            statuses,
             holds: self.holds.take_changes(),
             hold_count: self.holds.count_holds() as usize,
             references: self.references.capture_changes(),
@@ -117,7 +115,6 @@ impl Tables {
     pub(super) fn read_from(
         checkpoint: &Checkpoint,
         header: TableHeader,
-        account_count: usize,
     ) -> Result<Self, CheckpointError> {
         let mut tables = Self {
             references: ReferenceTable::read_from(checkpoint, header.reference_numbers)?,
@@ -126,10 +123,6 @@ impl Tables {
             has_bounded_hold_runs: header.has_bounded_hold_runs,
             ..Self::default()
         };
-        for group in 0..account_count.div_ceil(GROUP_ACCOUNTS) {
-            read_rows(checkpoint, group)?
-                .for_each(|row| tables.statuses.store_status(row, ChangeNumber::default()));
-        }
         for group in 0..holds::GROUP_COUNT {
             read_rows(checkpoint, group)?.for_each(|row| tables.holds.store_hold(row));
         }
