@@ -10,6 +10,7 @@ use std::time::Duration;
 use vsrlog::{ApplyContext, Deadline};
 
 use super::account_fields::FieldTable;
+use super::accounts::AccountRow;
 use super::balances::{Balances, UnlimitedBalances};
 use super::batch::{TransferAccounts, TransferBatch};
 use super::chains::TransferExecutor;
@@ -19,10 +20,11 @@ use super::tables::{AccountStatus, OpenHold, Tables};
 use super::totals::{CREDIT, DEBIT, Posting, TotalTable, locate_total};
 use crate::records::{AccountControls, Amounts, Transfer};
 use crate::results::TransferResult;
+use crate::table::prefetch_slice;
 use crate::wire::TransferItem;
 
 /// The transfers whose cache lines are loaded together.
-const PREFETCH_GROUP_SIZE: usize = 64;
+const PREFETCH_GROUP_SIZE: usize = 128;
 /// With one of these flags, the posted amount or the accounts can differ from those of the prepared digest term.
 const COMPUTED_TERM_FLAGS: u16 = Transfer::COMPUTED_AMOUNT_FLAGS | Transfer::PENDING;
 const RELEASE_FLAGS: u16 = Transfer::POST_PENDING | Transfer::VOID_PENDING;
@@ -133,6 +135,31 @@ fn select_indexes(
     (0..count).map(move |position| start + usize::from(offsets[position]))
 }
 
+/// Some of the accounts of a group of transfers and of their holds.
+struct RowList {
+    rows: [AccountRow; 4 * PREFETCH_GROUP_SIZE],
+    row_count: usize,
+}
+
+impl RowList {
+    #[inline(always)]
+    fn new() -> Self {
+        Self { rows: [0; _], row_count: 0 }
+    }
+
+    /// It has no unpredictable branch.
+    #[inline(always)]
+    fn push_if(&mut self, row: AccountRow, is_kept: bool) {
+        self.rows[self.row_count] = row;
+        self.row_count += usize::from(is_kept);
+    }
+
+    #[inline(always)]
+    fn iter_rows(&self) -> impl Iterator<Item = AccountRow> + Clone {
+        self.rows[..self.row_count].iter().copied()
+    }
+}
+
 pub(super) struct TableExecutor<'a> {
     context: &'a ApplyContext,
     permissions: Permissions,
@@ -154,6 +181,7 @@ fn require_that(condition: bool, failure: TransferResult) -> Result<(), Transfer
 }
 
 impl TransferExecutor for TableExecutor<'_> {
+    #[inline(always)]
     fn execute_transfer(&mut self, index: usize) -> TransferResult {
         if index >= self.prefetched_end {
             self.prefetched_end = self.batch.items.len().min(index + PREFETCH_GROUP_SIZE);
@@ -199,6 +227,7 @@ impl<'a> TableExecutor<'a> {
         if !batch.balancing_rows.is_empty() {
             balances.get_all_totals();
         }
+        // Each successful transfer overwrites its element.
         effects.resize(batch.items.len(), Effect::default());
         Self {
             context,
@@ -219,19 +248,24 @@ impl<'a> TableExecutor<'a> {
     }
 
     /// Overlaps the cache misses of the transfers at `indexes`. That needs short loops with predictable branches.
+    #[inline(never)]
     fn prefetch_group(&self, indexes: Range<usize>) {
         let Self { batch, tables, .. } = self;
         let select_transfers = |flags: u16| {
             select_indexes(indexes.clone(), move |index| batch.items[index].flags & flags != 0)
         };
-        let (mut rows, mut row_count) = ([0; 4 * PREFETCH_GROUP_SIZE], 0);
-        let mut add_rows = |accounts: TransferAccounts| {
+        // A posted credit needs no status.
+        let (mut rows, mut status_rows) = (RowList::new(), RowList::new());
+        let mut add_rows = |accounts: &TransferAccounts, is_hold: bool| {
             for side in [DEBIT, CREDIT] {
-                rows[row_count] = accounts.rows[side];
-                row_count += usize::from(accounts.are_limited[side]);
+                let (row, is_limited) = (accounts.rows[side], accounts.are_limited[side]);
+                rows.push_if(row, is_limited);
+                status_rows.push_if(row, is_limited & (is_hold | (side == DEBIT)));
             }
         };
-        batch.accounts[indexes.clone()].iter().copied().for_each(&mut add_rows);
+        for index in indexes.clone() {
+            add_rows(&batch.accounts[index], batch.items[index].flags & Transfer::PENDING != 0);
+        }
         let get_hold_id = |index: usize| match batch.get_optional_fields(index).pending_id {
             0 => batch.items[index].id,
             pending_id => pending_id,
@@ -245,18 +279,21 @@ impl<'a> TableExecutor<'a> {
         for index in select_transfers(RELEASE_FLAGS) {
             if let Some(hold) = tables.holds.find_hold(batch.get_optional_fields(index).pending_id)
             {
-                add_rows(self.get_hold_accounts(&hold));
+                add_rows(&self.get_hold_accounts(&hold), true);
             }
         }
-        rows[..row_count]
-            .iter()
-            .for_each(|&row| self.balances.get_limited_totals().prefetch_totals(row));
-        self.balances.get_statuses(true).prefetch_statuses(rows[..row_count].iter().copied());
+        rows.iter_rows().for_each(|row| self.balances.get_limited_totals().prefetch_totals(row));
+        self.balances.get_statuses(true).prefetch_statuses(status_rows.iter_rows());
+        // Other cores have the next group, and last read these effects.
+        let next_indexes = indexes.end..batch.items.len().min(indexes.end + PREFETCH_GROUP_SIZE);
+        prefetch_slice(&self.effects[next_indexes.clone()]);
+        batch.prefetch_transfers(next_indexes);
     }
 
     #[inline(always)]
     fn get_hold_accounts(&self, hold: &OpenHold) -> TransferAccounts {
-        let are_limited = hold.rows.map(|row| self.balances.has_limited_status(row));
+        let is_limited = |side: usize| self.balances.has_limited_status(hold.rows[side]);
+        let are_limited = [is_limited(DEBIT), is_limited(CREDIT)];
         TransferAccounts { rows: hold.rows, are_limited }
     }
 
@@ -289,7 +326,10 @@ impl<'a> TableExecutor<'a> {
         if has_reference && self.tables.references.find_transfer_id(ledger, reference).is_some() {
             return Err(TransferResult::DuplicateReference);
         }
-        let are_restricted = accounts.rows.map(|row| self.balances.is_restricted(row));
+        let are_restricted = [
+            self.balances.is_restricted(accounts.rows[DEBIT]),
+            self.balances.is_restricted(accounts.rows[CREDIT]),
+        ];
         if are_restricted != [false; 2] && !transfer.has_flag(Transfer::VOID_PENDING) {
             let get_flags = |side: usize| match are_restricted[side] {
                 true => self.get_status(&accounts, side).controls.flags,
@@ -312,7 +352,8 @@ impl<'a> TableExecutor<'a> {
         let hold_count = self.tables.holds.count_holds();
         let previous_hold = new_hold.map(|hold| self.tables.holds.set_hold(hold));
         let hold_count_change = self.tables.holds.count_holds().wrapping_sub(hold_count) as i8;
-        let are_deciding = [DEBIT, CREDIT].map(|side| self.is_deciding(&accounts, side));
+        let are_deciding =
+            [self.is_deciding(&accounts, DEBIT), self.is_deciding(&accounts, CREDIT)];
         let effect = Effect { amounts, accounts, code, hold_count_change, are_deciding };
         for side in [DEBIT, CREDIT].into_iter().filter(|&side| are_deciding[side]) {
             self.balances.get_limited_totals().add_posting(effect.get_posting(side));

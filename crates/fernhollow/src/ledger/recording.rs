@@ -24,7 +24,7 @@ use crate::wire::{MAX_BATCH_SIZE, TransferItem};
 /// With fewer cores, the stages would only take turns with the apply thread.
 const MIN_STAGING_CORE_COUNT: usize = 4;
 /// Fewer transfers do not repay a wake-up.
-const MIN_WAKING_TRANSFER_COUNT: usize = 2_048;
+const MIN_WAKING_TRANSFER_COUNT: usize = 6_000;
 /// Beyond either of these, the apply thread completes the stages. That bounds their memory, and the wait of a read.
 const MAX_QUEUED_TRANSFER_COUNT: usize = 8 * MAX_BATCH_SIZE;
 const MAX_QUEUED_BATCH_COUNT: usize = 512;

@@ -46,7 +46,8 @@ impl StoredRow for AccountStatus {
     }
 
     fn is_tombstone(&self) -> bool {
-        *self == Self::new(self.row)
+        // Most statuses have a hold.
+        self.hold_count == 0 && *self == Self::new(self.row)
     }
 }
 
@@ -165,10 +166,12 @@ impl StatusTable {
         amount: i128,
         hold_count: i8,
     ) {
-        let mut status = self.get_status(row);
+        let entry = self.find_entry(row);
+        let mut status = entry.map_or(AccountStatus::new(row), |entry| entry.0);
         status.pending[side] = status.pending[side].wrapping_add_signed(amount);
         status.hold_count = status.hold_count.wrapping_add_signed(hold_count.into());
-        self.set_status(status);
+        let number = self.changes.record_change(entry.map(|entry| entry.1), status);
+        self.store_status(status, number);
     }
 
     /// Replaces the status of `status.row`.

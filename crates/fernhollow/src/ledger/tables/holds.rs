@@ -215,7 +215,9 @@ impl HoldTable {
         record_change: impl FnOnce(&mut ChangeLog<OpenHold>, Option<ChangeNumber>) -> ChangeNumber,
     ) -> OpenHold {
         let (index, hash) = self.hash_id(hold.id);
-        self.shards.resize_with(SHARD_COUNT, HashTable::new);
+        if self.shards.is_empty() {
+            self.shards.resize_with(SHARD_COUNT, HashTable::new);
+        }
         let hash_entry = |entry: &(OpenHold, _)| self.hasher.hash_one(entry.0.id);
         let (previous, entry) =
             match self.shards[index].entry(hash, |entry| entry.0.id == hold.id, hash_entry) {

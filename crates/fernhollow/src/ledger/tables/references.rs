@@ -92,26 +92,31 @@ impl ReferenceTable {
     }
 
     /// Returns the index of the shard, and the hash in it.
+    #[inline(always)]
     fn hash_key(&self, ledger: u32, reference: u128) -> (usize, u32) {
         let hash = self.hasher.hash_one((ledger, reference));
         ((hash >> 32) as usize % SHARD_COUNT, hash as u32)
     }
 
-    /// Returns the shard of the entry with `number`, and its slot.
-    fn locate_slot(&mut self, number: u64) -> (&mut HashTable<Slot>, Slot) {
-        let Entry { ledger, reference, .. } = self.get_entry(number);
+    /// Returns the shard of `entry`, which has `number`, and its slot.
+    #[inline(always)]
+    fn locate_slot(&mut self, number: u64, entry: Entry) -> (&mut HashTable<Slot>, Slot) {
+        let Entry { ledger, reference, .. } = entry;
         let (index, hash) = self.hash_key(ledger, reference);
-        self.shards.resize_with(SHARD_COUNT, HashTable::new);
+        if self.shards.is_empty() {
+            self.shards.resize_with(SHARD_COUNT, HashTable::new);
+        }
         (&mut self.shards[index], Slot { hash, low_number_bits: number as u32 })
     }
 
-    fn insert_slot(&mut self, number: u64) {
-        let (shard, slot) = self.locate_slot(number);
+    #[inline(always)]
+    fn insert_slot(&mut self, number: u64, entry: Entry) {
+        let (shard, slot) = self.locate_slot(number, entry);
         shard.insert_unique(widen_hash(slot.hash), slot, |slot| widen_hash(slot.hash));
     }
 
     fn remove_slot(&mut self, number: u64) {
-        let (shard, slot) = self.locate_slot(number);
+        let (shard, slot) = self.locate_slot(number, self.get_entry(number));
         let entry = shard.find_entry(widen_hash(slot.hash), |other| *other == slot);
         entry.ok().expect("the entry is indexed").remove();
         if shard.len() < shard.capacity() / 8 {
@@ -129,6 +134,7 @@ impl ReferenceTable {
     }
 
     /// Returns the id of the transfer that has a remembered reference.
+    #[inline]
     pub(in crate::ledger) fn find_transfer_id(&self, ledger: u32, reference: u128) -> Option<u128> {
         let (index, hash) = self.hash_key(ledger, reference);
         let slots = self.shards.get(index)?.iter_hash(widen_hash(hash));
@@ -151,14 +157,17 @@ impl ReferenceTable {
         transfer_id: u128,
         running_time: Duration,
     ) {
-        let time_s = running_time.as_nanos().div_ceil(1_000_000_000).try_into().unwrap_or(u32::MAX);
+        let time_s =
+            running_time.as_secs().saturating_add(u64::from(running_time.subsec_nanos() > 0));
+        let time_s = time_s.try_into().unwrap_or(u32::MAX);
         let entry = Entry { reference, transfer_id, ledger, time_s };
         self.open_page.extend_from_slice(entry.as_bytes());
-        self.insert_slot(self.numbers.end);
+        self.insert_slot(self.numbers.end, entry);
         self.numbers.end += 1;
         if self.numbers.end.is_multiple_of(PAGE_ENTRIES) {
-            self.full_pages.push_back(Bytes::copy_from_slice(&self.open_page));
-            self.open_page.clear();
+            let next_page = Vec::with_capacity(self.open_page.len());
+            let page = std::mem::replace(&mut self.open_page, next_page);
+            self.full_pages.push_back(page.into_boxed_slice().into());
         }
     }
 
@@ -245,7 +254,7 @@ impl ReferenceTable {
             open_page: open_page.unwrap_or_default().into(),
             ..Self::default()
         };
-        table.get_numbers().for_each(|number| table.insert_slot(number));
+        table.get_numbers().for_each(|number| table.insert_slot(number, table.get_entry(number)));
         Ok(table)
     }
 }
