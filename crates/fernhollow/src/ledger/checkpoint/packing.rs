@@ -5,6 +5,8 @@ use std::ops::{Range, RangeInclusive};
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use crate::table::run_vectorized;
+
 /// The bits that fit in a word beside those of an incomplete byte.
 const MAX_APPEND_WIDTH: u32 = 56;
 
@@ -55,6 +57,7 @@ impl<const N: usize> Layout<N> {
     pub(in crate::ledger) const PAGE_HEADER_SIZE: usize = 1 + size_of::<Self>();
 
     /// Returns the smallest layout for `rows`, of which there is at least one.
+    #[inline(always)]
     pub(in crate::ledger) fn fit_rows(rows: impl ExactSizeIterator<Item = [u64; N]>) -> Self {
         let (mut ranges, row_count) = (ColumnRanges::new(), rows.len());
         for row in rows {
@@ -125,10 +128,40 @@ impl<const N: usize> Layout<N> {
         rows: impl ExactSizeIterator<Item = [u64; N]> + Clone,
         bytes: &mut Vec<u8>,
     ) -> Self {
-        let layout = Self::fit_rows(rows.clone());
-        bytes.extend_from_slice(layout.as_bytes());
-        layout.encode_rows(rows, bytes);
-        layout
+        run_vectorized(
+            #[inline(always)]
+            || {
+                let layout = Self::fit_rows(rows.clone());
+                bytes.extend_from_slice(layout.as_bytes());
+                layout.encode_rows(rows, bytes);
+                layout
+            },
+        )
+    }
+
+    /// Appends the header and the rows of the page that [`Layout::fit_page`] returns, and returns their number.
+    #[inline(always)]
+    pub(in crate::ledger) fn pack_page(
+        row_count: usize,
+        capacity: usize,
+        get_row: impl Fn(usize) -> ([u64; N], usize),
+        bytes: &mut Vec<u8>,
+    ) -> usize {
+        run_vectorized(
+            #[inline(always)]
+            || {
+                let layout = Self::fit_page(row_count, capacity, &get_row);
+                layout.encode_page_header(bytes);
+                layout.encode_rows(
+                    (0..layout.count_rows()).map(
+                        #[inline(always)]
+                        |index| get_row(index).0,
+                    ),
+                    bytes,
+                );
+                layout.count_rows()
+            },
+        )
     }
 
     /// Removes what [`Layout::pack_rows`] appended from the start of `bytes`, and returns the rows.
@@ -186,6 +219,7 @@ impl<const N: usize> Layout<N> {
     }
 
     /// Appends `rows`, which are those that the layout was fitted to.
+    #[inline(always)]
     pub(in crate::ledger) fn encode_rows(
         &self,
         rows: impl Iterator<Item = [u64; N]>,
@@ -209,8 +243,11 @@ impl<const N: usize> Layout<N> {
         if let Some(shifts) = self.find_shifts() {
             let row_width = self.get_row_width() as u32;
             for row in rows {
-                let get_bits = |column: usize| (row[column] - minimums[column]) << shifts[column];
-                append_bits((0..N).map(get_bits).sum(), row_width);
+                let mut bits = 0;
+                for column in 0..N {
+                    bits |= (row[column] - minimums[column]) << shifts[column];
+                }
+                append_bits(bits, row_width);
             }
             return bytes.truncate(end);
         }

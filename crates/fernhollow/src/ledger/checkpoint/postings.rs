@@ -1,11 +1,10 @@
 //! Orders what a checkpoint derives from its records by the group of accounts, on several threads.
 
-use std::convert::Infallible;
 use std::sync::Mutex;
 
 use super::MAX_ENCODER_COUNT;
 use crate::ledger::history::RecordRange;
-use crate::table::{prefetch, run_pipeline};
+use crate::table::{map_in_parallel, prefetch};
 
 /// A smaller part of the records does not repay its thread.
 const MIN_PART_RANGE_COUNT: usize = 16;
@@ -40,7 +39,7 @@ pub(in crate::ledger) fn group_postings<'a, S: PostingSource>(
         let end = *offset + ranges.iter().map(|range| range.indexes.len()).sum::<usize>();
         Some((ranges, std::mem::replace(offset, end)))
     }));
-    let part_counts = map_parts(parts.len(), |index| {
+    let part_counts = map_in_parallel::<MAX_ENCODER_COUNT, _>(parts.len(), |index| {
         let ((ranges, offset), mut counts) = (parts[index], vec![0_usize; group_count]);
         source.visit_postings(ranges, offset, |group, _| counts[group] += 1);
         counts
@@ -57,7 +56,7 @@ pub(in crate::ledger) fn group_postings<'a, S: PostingSource>(
             remainder.split_off_mut(..count).expect("the group has every part").iter_mut()
         })))
     }));
-    map_parts(parts.len(), |index| {
+    map_in_parallel::<MAX_ENCODER_COUNT, _>(parts.len(), |index| {
         let (ranges, offset) = parts[index];
         let outputs = &mut **part_outputs[index].lock().expect("one thread takes a part");
         source.visit_postings(ranges, offset, |group, posting| {
@@ -68,18 +67,4 @@ pub(in crate::ledger) fn group_postings<'a, S: PostingSource>(
         });
     });
     groups
-}
-
-fn map_parts<T: Send>(count: usize, run: impl Fn(usize) -> T + Sync) -> Vec<T> {
-    let mut results = Vec::with_capacity(count);
-    let Ok(()) = run_pipeline::<_, _, Infallible>(
-        count,
-        &mut [(); MAX_ENCODER_COUNT],
-        |(), index| Ok(run(index)),
-        |result| {
-            results.push(result);
-            Ok(())
-        },
-    );
-    results
 }

@@ -6,10 +6,14 @@ use foldhash::HashMap;
 
 use super::PERIOD_MS;
 use super::record::{RecordPage, RecordRange};
+use crate::ledger::checkpoint::MAX_ENCODER_COUNT;
 use crate::records::get_id_time_ms;
+use crate::table::map_in_parallel;
 
 /// Records count as scattered once they have a span for one in this many.
 const SCATTERED_SPAN_DIVISOR: usize = 8;
+/// A smaller part of the records does not repay its thread.
+const MIN_PART_RANGE_COUNT: usize = 64;
 /// A span with several id times is scanned twice, so it saves memory only where spans would be short.
 const MAX_MIXED_SPAN_RECORDS: usize = 64;
 /// How many spans ahead of its use the first record of one is prefetched.
@@ -53,10 +57,9 @@ impl Span<'_> {
     }
 }
 
-/// Yields the spans of `ranges` in the order of their records.
+/// Yields the spans of `ranges` in the order of their records, which `offset` others precede.
 #[inline(always)]
-fn iter_spans(ranges: &[RecordRange]) -> impl Iterator<Item = Span<'_>> {
-    let mut offset = 0;
+fn iter_spans(ranges: &[RecordRange], mut offset: u32) -> impl Iterator<Item = Span<'_>> {
     ranges.iter().flat_map(move |RecordRange { page, indexes }| {
         let indexes = indexes.start as u16..indexes.end as u16;
         let (whole, mut spans) =
@@ -87,20 +90,31 @@ fn convert_to_offsets<'a>(counts: impl Iterator<Item = &'a mut usize>) -> usize 
 /// Records that arrive almost in order have few spans. Scattered ones have one each, so a counting sort
 /// scans their records twice, and needs no second list.
 pub(in crate::ledger) fn list_period_spans(ranges: &[RecordRange]) -> Vec<Span<'_>> {
-    let record_count: usize = ranges.iter().map(|range| range.indexes.len()).sum();
-    let max_count = record_count / SCATTERED_SPAN_DIVISOR;
-    let mut spans: Vec<_> = iter_spans(ranges).take(max_count + 1).collect();
-    if spans.len() <= max_count {
+    let count_records =
+        |ranges: &[RecordRange]| ranges.iter().map(|range| range.indexes.len()).sum::<usize>();
+    let part_size = ranges.len().div_ceil(MAX_ENCODER_COUNT).max(MIN_PART_RANGE_COUNT);
+    let parts =
+        map_in_parallel::<MAX_ENCODER_COUNT, _>(ranges.len().div_ceil(part_size), |index| {
+            let (earlier, later) = ranges.split_at(index * part_size);
+            let part = &later[..part_size.min(later.len())];
+            let max_count = count_records(part) / SCATTERED_SPAN_DIVISOR;
+            let spans =
+                Vec::from_iter(iter_spans(part, count_records(earlier) as u32).take(max_count + 1));
+            (spans.len() <= max_count).then_some(spans)
+        });
+    if let Some(parts) = parts.into_iter().collect::<Option<Vec<_>>>() {
+        let mut spans = Vec::from_iter(parts.into_iter().flatten());
         spans.sort_unstable_by_key(|span| (span.get_period(), span.offset));
         return spans;
     }
     let mut offsets = HashMap::<u64, usize>::default();
-    iter_spans(ranges).for_each(|span| *offsets.entry(span.get_period()).or_default() += 1);
+    iter_spans(ranges, 0).for_each(|span| *offsets.entry(span.get_period()).or_default() += 1);
     let mut counts: Vec<_> = offsets.iter_mut().collect();
     counts.sort_unstable();
     let span_count = convert_to_offsets(counts.into_iter().map(|(_, count)| count));
-    spans = vec![spans.into_iter().next().expect("it has more than `max_count`"); span_count];
-    iter_spans(ranges).for_each(|span| {
+    let mut spans = Vec::from_iter(iter_spans(ranges, 0).next());
+    spans.resize(span_count, spans.first().expect("a part has more than `max_count`").clone());
+    iter_spans(ranges, 0).for_each(|span| {
         let offset = offsets.get_mut(&span.get_period()).expect("the period was counted");
         spans[*offset] = span;
         *offset += 1;

@@ -157,10 +157,8 @@ pub(super) fn encode_chunk(mut entries: &[Entry], bytes: &mut Vec<u8>) {
         directory.push(entries[0][0]);
         let (count, capacity) =
             (entries.len().min(MAX_PAGE_ENTRIES), PAGE_SIZE - EntryLayout::PAGE_HEADER_SIZE);
-        let layout = EntryLayout::fit_page(count, capacity, |index| (entries[index], 0));
-        let page_entries = entries.split_off(..layout.count_rows()).expect("they were fitted");
-        layout.encode_page_header(bytes);
-        layout.encode_rows((0..page_entries.len()).map(|index| page_entries[index]), bytes);
+        entries =
+            &entries[EntryLayout::pack_page(count, capacity, |index| (entries[index], 0), bytes)..];
     }
     bytes.splice(..0, directory.as_bytes().iter().copied());
 }

@@ -28,10 +28,10 @@ const MAX_MERGE_SIZE: usize = 16 << 20;
 /// A run with this many entries is not merged again.
 const SETTLED_ENTRY_COUNT: usize = 1 << 20;
 const MAX_PREFETCHED_SPAN_COUNT: usize = 2_048;
-/// One thread sorts about this many records at a time.
-const TASK_RECORD_COUNT: usize = 1 << 14;
-/// Tasks with more records are sorted one after another, which bounds the memory of their keys.
-const MAX_CONCURRENT_TASK_RECORD_COUNT: usize = 1 << 16;
+/// One thread sorts and encodes about this many records at a time. It leaves the chunks at both ends to the writing thread.
+const TASK_RECORD_COUNT: usize = 1 << 18;
+/// If an id time has more records, the tasks run one after another, which bounds the memory of their keys.
+const MAX_CONCURRENT_TIME_RECORD_COUNT: usize = 1 << 16;
 /// The bits of a sort key below its hash.
 const HASH_SHIFT: u32 = u64::BITS + u8::BITS;
 
@@ -50,8 +50,8 @@ pub(super) struct IndexWriter<'a> {
     /// The number of each run that this checkpoint writes.
     run: u64,
     stamps: MinStamps,
+    /// Those that no chunk has yet.
     entries: Vec<Entry>,
-    bytes: Vec<u8>,
 }
 
 fn split_times<'a, 'b>(spans: &'a [Span<'b>]) -> impl Iterator<Item = &'a [Span<'b>]> {
@@ -99,42 +99,101 @@ impl RecordSorter {
     }
 }
 
-/// Passes each id time of `parts` and the sorted keys of its records to `consume`, in order. Each of `parts` has one id
-/// time, and they are ordered by it.
-fn visit_sorted_keys(
-    width: HashWidth,
-    parts: &[Span<'_>],
-    page_indexes: &[u8],
-    mut consume: impl FnMut(u64, &[u128]) -> Result<(), CheckpointError>,
-) -> Result<(), CheckpointError> {
-    let mut tasks = Vec::<(Range<usize>, usize)>::new();
-    for spans in split_times(parts) {
-        let (start, count) = (tasks.last().map_or(0, |task| task.0.end), count_span_records(spans));
-        match tasks.last_mut().filter(|task| task.1 + count <= TASK_RECORD_COUNT) {
-            Some(task) => *task = (task.0.start..start + spans.len(), task.1 + count),
-            None => tasks.push((start..start + spans.len(), count)),
-        }
+/// A chunk of the index, and what its key and its stamp need.
+struct EncodedChunk {
+    bytes: Vec<u8>,
+    last_suffix: u64,
+    last_op: u64,
+}
+
+impl EncodedChunk {
+    fn new(entries: &[Entry]) -> Self {
+        let mut bytes = Vec::with_capacity(5 * entries.len());
+        encode_chunk(entries, &mut bytes);
+        let last_op = entries.iter().map(|&[_, op, _]| op).fold(0, u64::max);
+        Self { bytes, last_suffix: entries[entries.len() - 1][0], last_op }
     }
-    let sort_task = |sorter: &mut RecordSorter, index: usize| {
-        let (mut keys, mut times) = (Vec::new(), Vec::new());
-        for spans in split_times(&parts[tasks[index].0.clone()]) {
-            sorter.sort_records(width, spans, page_indexes);
-            times.push((spans[0].id_time_ms, keys.len()..keys.len() + sorter.keys.len()));
-            if sorter.keys.len() == tasks[index].1 {
-                keys = std::mem::take(&mut sorter.keys);
-            } else {
-                keys.reserve(tasks[index].1 - keys.len());
-                keys.extend_from_slice(&sorter.keys);
+}
+
+/// The records of consecutive id times.
+struct SortTask {
+    span_indexes: Range<usize>,
+    /// The number of entries that precede them in their run.
+    offset: usize,
+    record_count: usize,
+}
+
+/// Divides `parts`, which have one id time each and are ordered by it, and which `offset` entries precede.
+fn list_tasks(parts: &[Span<'_>], mut offset: usize) -> Vec<SortTask> {
+    let mut tasks = Vec::<SortTask>::new();
+    for spans in split_times(parts) {
+        let start = tasks.last().map_or(0, |task| task.span_indexes.end);
+        let record_count = count_span_records(spans);
+        match tasks.last_mut().filter(|task| task.record_count + record_count <= TASK_RECORD_COUNT)
+        {
+            Some(task) => {
+                task.span_indexes.end += spans.len();
+                task.record_count += record_count;
+            }
+            None => tasks.push(SortTask {
+                span_indexes: start..start + spans.len(),
+                offset,
+                record_count,
+            }),
+        }
+        offset += record_count;
+    }
+    tasks
+}
+
+/// The result of a [`SortTask`].
+#[derive(Default)]
+struct SortedRecords {
+    hashes: Vec<u64>,
+    /// Each id time, and the indexes of its hashes.
+    times_ms: Vec<(u64, Range<usize>)>,
+    /// The entries before the start of the first whole chunk, and after the last one.
+    first_entries: Vec<Entry>,
+    last_entries: Vec<Entry>,
+    chunks: Vec<EncodedChunk>,
+}
+
+impl RecordSorter {
+    /// Sorts `parts`, and encodes the chunks of `capacity` entries that follow the first `first_count` entries.
+    fn run_task(
+        &mut self,
+        tier: Tier,
+        parts: &[Span<'_>],
+        page_indexes: &[u8],
+        [first_count, capacity]: [usize; 2],
+    ) -> SortedRecords {
+        let (mut output, record_count) = (SortedRecords::default(), count_span_records(parts));
+        output.hashes.reserve_exact(record_count);
+        output.first_entries.reserve_exact(first_count.min(record_count));
+        output.last_entries.reserve_exact(record_count.saturating_sub(first_count).min(capacity));
+        for spans in split_times(parts) {
+            self.sort_records(tier.width, spans, page_indexes);
+            let (id_time_ms, start) = (spans[0].id_time_ms, output.hashes.len());
+            output.hashes.extend(self.keys.iter().map(|key| (key >> HASH_SHIFT) as u64));
+            output.times_ms.push((id_time_ms, start..output.hashes.len()));
+
+            let (first_keys, mut later_keys) =
+                self.keys.split_at(first_count.saturating_sub(start).min(self.keys.len()));
+            output.first_entries.extend(convert_to_entries(tier, id_time_ms, first_keys));
+            while !later_keys.is_empty() {
+                let (entries, keys);
+                entries = &mut output.last_entries;
+                (keys, later_keys) =
+                    later_keys.split_at(later_keys.len().min(capacity - entries.len()));
+                entries.extend(convert_to_entries(tier, id_time_ms, keys));
+                if entries.len() == capacity {
+                    output.chunks.push(EncodedChunk::new(entries));
+                    entries.clear();
+                }
             }
         }
-        Ok((keys, times))
-    };
-    let has_large_task = tasks.iter().any(|task| task.1 > MAX_CONCURRENT_TASK_RECORD_COUNT);
-    let sorters = &mut <[RecordSorter; MAX_ENCODER_COUNT]>::default();
-    let sorters = if has_large_task { &mut sorters[..1] } else { sorters };
-    run_pipeline(tasks.len(), sorters, sort_task, |(keys, times)| {
-        times.into_iter().try_for_each(|(id_time_ms, indexes)| consume(id_time_ms, &keys[indexes]))
-    })
+        output
+    }
 }
 
 /// The run that is being written.
@@ -151,7 +210,7 @@ impl<'a> IndexWriter<'a> {
         run: u64,
         stamps: MinStamps,
     ) -> Self {
-        Self { page_indexes, filter, run, stamps, entries: Vec::new(), bytes: Vec::new() }
+        Self { page_indexes, filter, run, stamps, entries: Vec::new() }
     }
 
     /// Indexes `spans`, which are ordered by period, and moves the open groups below `window_start_ms` to the history.
@@ -186,8 +245,8 @@ impl<'a> IndexWriter<'a> {
                 && count_dense_runs(writer, dense_tier, period)? < MAX_DENSE_RUN_COUNT
             {
                 let cursor = &mut RunCursor { tier: dense_tier, group: period, chunk_count: 0 };
-                self.stream_entries(writer, cursor, &parts)?;
-                self.write_chunks(writer, cursor, self.entries.len())?;
+                self.add_entries(writer, cursor.tier, Some(cursor), &parts)?;
+                self.write_entries(writer, cursor)?;
                 continue;
             }
             let group = spans[0].id_time_ms / Tier::OPEN.group_ms;
@@ -199,31 +258,53 @@ impl<'a> IndexWriter<'a> {
         Ok(wide_times_ms)
     }
 
-    fn add_to_filter(&mut self, width: HashWidth, id_time_ms: u64, sort_keys: &[u128]) {
-        let hashes = sort_keys.iter().map(|key| (key >> HASH_SHIFT) as u64);
-        self.filter.add_hashes(width, id_time_ms, hashes);
-    }
-
-    /// Appends the entries of `parts`, which have one id time each and are ordered by it, to a run. It writes each
-    /// chunk as soon as it is full, while its entries are in the processor's cache.
-    fn stream_entries(
+    /// Sorts `parts`, which have one id time each and are ordered by it, and adds them to the filter. With a `cursor`, it
+    /// writes each chunk of their entries that becomes full. The others are appended to `self.entries`.
+    fn add_entries(
         &mut self,
         writer: &mut CheckpointWriter<'_>,
-        cursor: &mut RunCursor,
+        tier: Tier,
+        mut cursor: Option<&mut RunCursor>,
         parts: &[Span<'_>],
     ) -> Result<(), CheckpointError> {
-        let (tier, capacity) = (cursor.tier, cursor.tier.get_chunk_capacity());
-        visit_sorted_keys(tier.width, parts, self.page_indexes, |id_time_ms, mut sort_keys| {
-            self.add_to_filter(tier.width, id_time_ms, sort_keys);
-            while !sort_keys.is_empty() {
-                let keys;
-                (keys, sort_keys) =
-                    sort_keys.split_at(sort_keys.len().min(capacity - self.entries.len()));
-                self.entries.extend(convert_to_entries(tier, id_time_ms, keys));
-                if self.entries.len() == capacity {
-                    self.write_chunks(writer, cursor, capacity)?;
-                }
+        let (tasks, page_indexes) = (list_tasks(parts, self.entries.len()), self.page_indexes);
+        let (capacity, writes_chunks) = (tier.get_chunk_capacity(), cursor.is_some());
+        let run_task = |sorter: &mut RecordSorter, index: usize| {
+            let SortTask { span_indexes, offset, record_count } = &tasks[index];
+            let first_count = if writes_chunks {
+                offset.next_multiple_of(capacity) - offset
+            } else {
+                *record_count
+            };
+            Ok(sorter.run_task(
+                tier,
+                &parts[span_indexes.clone()],
+                page_indexes,
+                [first_count, capacity],
+            ))
+        };
+        let has_crowded_time = split_times(parts)
+            .any(|spans| count_span_records(spans) > MAX_CONCURRENT_TIME_RECORD_COUNT);
+        let sorters = &mut <[RecordSorter; MAX_ENCODER_COUNT]>::default();
+        let sorters = if has_crowded_time { &mut sorters[..1] } else { sorters };
+        run_pipeline(tasks.len(), sorters, run_task, |sorted| {
+            for (id_time_ms, indexes) in sorted.times_ms {
+                self.filter.add_hashes(
+                    tier.width,
+                    id_time_ms,
+                    sorted.hashes[indexes].iter().copied(),
+                );
             }
+            self.entries.extend(sorted.first_entries);
+            if let Some(cursor) = &mut cursor {
+                if self.entries.len() == capacity {
+                    self.write_entries(writer, cursor)?;
+                }
+                sorted.chunks.iter().try_for_each(|chunk| {
+                    cursor.write_chunk(writer, self.run, self.stamps, chunk)
+                })?;
+            }
+            self.entries.extend(sorted.last_entries);
             Ok(())
         })
     }
@@ -238,15 +319,6 @@ impl<'a> IndexWriter<'a> {
     ) -> Result<(), CheckpointError> {
         let ([_, sparse_tier, open_tier], mut parts) = (Tier::get_tiers(width), Vec::new());
         let record_count: usize = period_spans.iter().copied().map(count_span_records).sum();
-        // A merge would hold all new entries in memory. Narrow runs are merged anyway, as in earlier formats.
-        if width == HashWidth::Wide && record_count >= SETTLED_ENTRY_COUNT && !is_expired {
-            let cursor = &mut RunCursor { tier: sparse_tier, group, chunk_count: 0 };
-            for spans in period_spans {
-                split_spans(spans, &mut parts);
-                self.stream_entries(writer, cursor, &parts)?;
-            }
-            return self.write_chunks(writer, cursor, self.entries.len());
-        }
         let previous = writer.get_previous();
         let chunks: Vec<_> = previous.iter_chunks(open_tier.get_keys(group..=group)).collect();
         let get_run = |&(key, _): &(u128, usize)| open_tier.split_key(key).1;
@@ -262,53 +334,61 @@ impl<'a> IndexWriter<'a> {
             let new_size = TYPICAL_HEADER_SIZE + record_count * open_tier.typical_entry_size;
             select_first_merged_run(&sizes, new_size, MAX_MERGE_SIZE)
         };
+        // A merge would hold all new entries in memory. Narrow runs are merged anyway, as in earlier formats.
+        let skips_merge = first_merged_run == runs.len() || width == HashWidth::Wide && !is_expired;
+        if skips_merge && record_count >= SETTLED_ENTRY_COUNT {
+            let cursor = &mut RunCursor { tier: sparse_tier, group, chunk_count: 0 };
+            for spans in period_spans {
+                split_spans(spans, &mut parts);
+                self.add_entries(writer, cursor.tier, Some(cursor), &parts)?;
+            }
+            return self.write_entries(writer, cursor);
+        }
         for &(key, _) in runs[first_merged_run..].iter().copied().flatten() {
             visit_entries(key, &previous.read_chunk(key)?, |entry| self.entries.push(entry))?;
             writer.remove_chunk(key);
         }
         for spans in period_spans {
             split_spans(spans, &mut parts);
-            visit_sorted_keys(width, &parts, self.page_indexes, |id_time_ms, sort_keys| {
-                self.add_to_filter(width, id_time_ms, sort_keys);
-                self.entries.extend(convert_to_entries(open_tier, id_time_ms, sort_keys));
-                Ok(())
-            })?;
+            self.add_entries(writer, open_tier, None, &parts)?;
         }
         // The stable sort merges sorted sequences instead of sorting them again.
         self.entries.sort_by_key(|&[fingerprint, ..]| fingerprint);
         let is_settled = is_expired || self.entries.len() >= SETTLED_ENTRY_COUNT;
         let tier = if is_settled { sparse_tier } else { open_tier };
-        self.write_chunks(
-            writer,
-            &mut RunCursor { tier, group, chunk_count: 0 },
-            self.entries.len(),
-        )
+        self.write_entries(writer, &mut RunCursor { tier, group, chunk_count: 0 })
     }
 
-    /// Writes and removes the first `entry_count` entries, as the next chunks of a run.
-    fn write_chunks(
+    /// Writes and removes all entries, as the next chunks of a run.
+    fn write_entries(
         &mut self,
         writer: &mut CheckpointWriter<'_>,
         cursor: &mut RunCursor,
-        entry_count: usize,
     ) -> Result<(), CheckpointError> {
-        let tier = cursor.tier;
-        for entries in self.entries[..entry_count].chunks(tier.get_chunk_capacity()) {
-            encode_chunk(entries, &mut self.bytes);
-            let last_suffix = entries[entries.len() - 1][0];
-            let key = tier.compose_key(cursor.group, self.run, cursor.chunk_count, last_suffix);
-            cursor.chunk_count += 1;
-            if tier.is_history {
-                let min_stamp =
-                    if tier.group_ms == PERIOD_MS { self.stamps.dense } else { self.stamps.sparse };
-                let stamp = entries.iter().map(|&[_, op, _]| op).fold(min_stamp, u64::max);
-                writer.write_history_chunk(key, stamp, &self.bytes)?;
-            } else {
-                writer.write_chunk(key, &self.bytes)?;
-            }
+        for entries in self.entries.chunks(cursor.tier.get_chunk_capacity()) {
+            cursor.write_chunk(writer, self.run, self.stamps, &EncodedChunk::new(entries))?;
         }
-        self.entries.drain(..entry_count);
+        self.entries.clear();
         Ok(())
+    }
+}
+
+impl RunCursor {
+    /// Writes the next chunk of the run with the number `run`.
+    fn write_chunk(
+        &mut self,
+        writer: &mut CheckpointWriter<'_>,
+        run: u64,
+        stamps: MinStamps,
+        chunk: &EncodedChunk,
+    ) -> Result<(), CheckpointError> {
+        let key = self.tier.compose_key(self.group, run, self.chunk_count, chunk.last_suffix);
+        self.chunk_count += 1;
+        if !self.tier.is_history {
+            return writer.write_chunk(key, &chunk.bytes);
+        }
+        let min_stamp = if self.tier.group_ms == PERIOD_MS { stamps.dense } else { stamps.sparse };
+        writer.write_history_chunk(key, chunk.last_op.max(min_stamp), &chunk.bytes)
     }
 }
 

@@ -4,18 +4,20 @@
 //! which it sometimes merges with the group's latest runs. The last version of a key counts.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use vsrlog::{Bytes, Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unalign};
 
-use crate::ledger::checkpoint::{Group, build_format_error, select_first_merged_run};
+use crate::ledger::checkpoint::{
+    Group, MAX_ENCODER_COUNT, build_format_error, select_first_merged_run,
+};
+use crate::table::run_pipeline;
 
 /// The log grows by this many changes at a time, so that no append copies it.
 const BLOCK_SIZE: usize = 4_096;
 
 pub(in crate::ledger) trait StoredRow:
-    FromBytes + IntoBytes + Immutable + Copy
+    FromBytes + IntoBytes + Immutable + Copy + Send + Sync
 {
     fn get_key(&self) -> u128;
     fn get_group_index(&self) -> usize;
@@ -97,15 +99,19 @@ impl<R: StoredRow> ChangeLog<R> {
         whole_groups: &[usize],
         mut keep_rows: impl FnMut(usize, Vec<R>),
     ) -> Result<(), CheckpointError> {
-        for (index, changes) in self.group_changes(whole_groups.iter().copied()) {
-            let (group, rows) = (R::get_group(index), list_last_versions(changes));
-            if whole_groups.contains(&index) {
-                keep_rows(index, write_run(writer, group, 0, rows)?);
-            } else {
-                add_run(writer, group, rows)?;
+        let (previous, groups) =
+            (writer.get_previous(), self.group_changes(whole_groups.iter().copied()));
+        let merge_group = |(): &mut (), position: usize| {
+            let (index, changes) = &groups[position];
+            MergedRun::new(previous, *index, changes, whole_groups.contains(index))
+        };
+        run_pipeline(groups.len(), &mut [(); MAX_ENCODER_COUNT], merge_group, |run| {
+            run.write_chunks(writer)?;
+            if whole_groups.contains(&run.group_index) {
+                keep_rows(run.group_index, run.rows);
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     /// Like [`Self::write_runs`], but merges whole groups, the largest first, until all `group_count` groups store
@@ -124,72 +130,109 @@ impl<R: StoredRow> ChangeLog<R> {
         }
         groups.sort_by_key(|&(version_count, ..)| Reverse(version_count));
         let mut total_count: usize = groups.iter().map(|(version_count, ..)| version_count).sum();
-        for (version_count, index, changes) in groups {
-            let (group, rows) = (R::get_group(index), list_last_versions(changes));
-            if total_count > max_version_count {
-                total_count -= version_count - write_run(writer, group, 0, rows)?.len();
-            } else {
-                add_run(writer, group, rows)?;
-            }
+        let (previous, mut remaining_groups) = (writer.get_previous(), &groups[..]);
+        while !remaining_groups.is_empty() {
+            // A merge removes at most all versions of its group, so these are merged whatever the others remove.
+            let mut min_total_count = total_count;
+            let whole_count = (remaining_groups.iter())
+                .take_while(|(version_count, ..)| {
+                    let earlier_count = min_total_count;
+                    min_total_count = min_total_count.saturating_sub(*version_count);
+                    earlier_count > max_version_count
+                })
+                .count();
+            let is_whole = whole_count > 0;
+            let count = if is_whole { whole_count } else { remaining_groups.len() };
+            let groups = remaining_groups.split_off(..count).expect("they were counted");
+            let merge_group = |(): &mut (), position: usize| {
+                let (version_count, index, changes) = &groups[position];
+                Ok((version_count, MergedRun::new(previous, *index, changes, is_whole)?))
+            };
+            // Each thread holds up to three merged groups, so more would need a copy of the whole table.
+            run_pipeline(count, &mut [(); 2], merge_group, |(version_count, run)| {
+                if is_whole {
+                    total_count -= version_count - run.rows.len();
+                }
+                run.write_chunks(writer)
+            })?;
         }
         Ok(())
     }
 
-    /// Returns the changes of each group that has any, and of each of `required_groups`.
+    /// Returns the index and the changes of each group that has any, and of each of `required_groups`, in ascending order.
     fn group_changes(
         &self,
         required_groups: impl Iterator<Item = usize>,
-    ) -> BTreeMap<usize, Vec<Change<'_, R>>> {
-        let mut groups: BTreeMap<_, _> = required_groups.map(|index| (index, Vec::new())).collect();
-        for (version, was_absent) in self.blocks.iter().flatten() {
+    ) -> Vec<(usize, Vec<&Change<R>>)> {
+        let mut groups = Vec::<Option<Vec<_>>>::new();
+        let mut add_change = |index: usize, change| {
+            if index >= groups.len() {
+                groups.resize(index + 1, None);
+            }
+            groups[index].get_or_insert_default().extend(change);
+        };
+        required_groups.for_each(|index| add_change(index, None));
+        for change @ (version, was_absent) in self.blocks.iter().flatten() {
             let row = version.get();
             if !(*was_absent && row.is_tombstone()) {
-                let changes = groups.entry(row.get_group_index()).or_default();
-                changes.push((row.get_key(), *was_absent, version));
+                add_change(row.get_group_index(), Some(change));
             }
         }
-        groups
+        (0..).zip(groups).filter_map(|(index, changes)| Some((index, changes?))).collect()
     }
 }
 
-/// A key, whether it was absent before, and its new version.
-type Change<'a, R> = (u128, bool, &'a Unalign<R>);
+/// A new version, and whether its key was absent before.
+type Change<R> = (Unalign<R>, bool);
 
 /// Returns the last version of each key of `changes`, ordered by key.
-fn list_last_versions<R: StoredRow>(mut changes: Vec<Change<'_, R>>) -> Vec<R> {
+fn list_last_versions<R: StoredRow>(changes: &[&Change<R>]) -> Vec<R> {
+    let mut changes = Vec::from_iter(
+        changes.iter().map(|(version, was_absent)| (version.get().get_key(), *was_absent, version)),
+    );
     changes.sort_unstable_by_key(|&(key, was_absent, _)| (key, was_absent));
     let versions = changes.chunk_by(|first, second| first.0 == second.0);
     versions.map(|versions| versions[versions.len() - 1].2.get()).collect()
 }
 
-/// Adds `rows` to `group`, merged with those of its latest runs that are small enough.
-fn add_run<R: StoredRow>(
-    writer: &mut CheckpointWriter<'_>,
-    group: Group,
+/// The rows that replace a run of a group and all later ones.
+struct MergedRun<R> {
+    group_index: usize,
+    /// `None` if the group does not change.
+    run: Option<usize>,
     rows: Vec<R>,
-) -> Result<(), CheckpointError> {
-    if !rows.is_empty() {
-        let sizes = group.list_run_sizes(writer.get_previous());
-        let run = select_first_merged_run(&sizes, size_of_val(&*rows), usize::MAX);
-        write_run(writer, group, run, rows)?;
-    }
-    Ok(())
 }
 
-/// Replaces `run` and all later runs with their merger with `new_rows`, and returns that.
-fn write_run<R: StoredRow>(
-    writer: &mut CheckpointWriter<'_>,
-    group: Group,
-    run: usize,
-    new_rows: Vec<R>,
-) -> Result<Vec<R>, CheckpointError> {
-    let rows = merge_runs(writer.get_previous(), group, run, new_rows)?;
-    group.remove_runs(writer, run);
-    for (suffix, rows) in (0..).zip(rows.chunks(MAX_CHUNK_SIZE / size_of::<R>())) {
-        let bytes = Bytes::copy_from_slice(rows.as_bytes());
-        writer.write_pinned_chunk(group.compose_key(run, suffix), bytes)?;
+impl<R: StoredRow> MergedRun<R> {
+    /// Merges `changes` with all runs of the group if it `is_whole`, and else with its latest runs that are small enough.
+    fn new(
+        previous: &Checkpoint,
+        group_index: usize,
+        changes: &[&Change<R>],
+        is_whole: bool,
+    ) -> Result<Self, CheckpointError> {
+        let (group, rows) = (R::get_group(group_index), list_last_versions(changes));
+        let run = match is_whole {
+            true => 0,
+            false if rows.is_empty() => return Ok(Self { group_index, run: None, rows }),
+            false => select_first_merged_run(
+                &group.list_run_sizes(previous),
+                size_of_val(&*rows),
+                usize::MAX,
+            ),
+        };
+        Ok(Self { group_index, run: Some(run), rows: merge_runs(previous, group, run, rows)? })
     }
-    Ok(rows)
+
+    fn write_chunks(&self, writer: &mut CheckpointWriter<'_>) -> Result<(), CheckpointError> {
+        let (group, Some(run)) = (R::get_group(self.group_index), self.run) else { return Ok(()) };
+        group.remove_runs(writer, run);
+        for (suffix, rows) in (0..).zip(self.rows.chunks(MAX_CHUNK_SIZE / size_of::<R>())) {
+            let bytes = Bytes::copy_from_slice(rows.as_bytes());
+            writer.write_pinned_chunk(group.compose_key(run, suffix), bytes)?;
+        }
+        Ok(())
+    }
 }
 
 /// Returns the last version of each key among the runs from `first_run` on, and `rows` after them.
