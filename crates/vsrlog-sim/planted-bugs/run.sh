@@ -62,7 +62,7 @@ has_test_result() {
     [[ $1 != positions::* ]] || target=(-p vsrlog --test cluster)
     [[ $1 != replica::* ]] || target=(-p vsrlog-core --lib)
     [[ $1 != store::* ]] || target=(-p vsrlog-cli --test store)
-    [[ $1 != jobs::* && $1 != payment_model::* ]] || target=(-p fernhollow --test state_machine)
+    [[ $1 != jobs::* && $1 != payment_model::* && $1 != staging::* ]] || target=(-p fernhollow --test state_machine)
     [[ $1 != commands::import::* ]] || target=(-p fernhollow --bin fernhollow)
     output=$(cargo test --release "${target[@]}" -- --exact "$name" 2>&1) || true
     [[ $output == *"test $name ... $2"* ]] || { echo "$output" >&2; return 1; }
