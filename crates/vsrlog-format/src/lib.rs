@@ -22,6 +22,7 @@ pub mod quorum;
 pub mod recent_bytes;
 pub mod restart_record;
 pub mod rollback_tolerance;
+pub mod route;
 pub mod session;
 pub mod stage_records;
 pub mod storage;
