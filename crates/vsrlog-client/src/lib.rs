@@ -78,6 +78,13 @@ pub mod identity {
     };
 }
 
+/// Opening the groups of a deployment by name.
+pub mod routing {
+    pub use vsrlog_format::route::{GroupRoute, NodeId, RouteMember};
+
+    pub use crate::client::{RouteFuture, RouteSource, Router};
+}
+
 /// The types with which a client library uses a [`Coalescer`] or a long poll.
 pub mod calls {
     pub use crate::client::{CoalescedCall, CoalescedReply, LongPoll, RequestEncoder};

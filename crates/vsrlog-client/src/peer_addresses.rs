@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use vsrlog_format::quorum::Membership;
+use vsrlog_format::route::{NodeId, split_member_address};
 use vsrlog_format::types::ReplicaId;
 
 use crate::config::{Config, ConfigError, resolve_addresses};
@@ -33,7 +34,7 @@ pub struct Resolver(Arc<Mutex<HashMap<String, Lookup>>>);
 impl Resolver {
     /// Returns what `name` last resolved to, and starts another lookup if that is old.
     pub fn poll_addresses(&self, name: &str) -> Vec<SocketAddr> {
-        if let Ok(address) = name.parse() {
+        if let Some(address) = parse_numeric_address(name) {
             return vec![address];
         }
         let mut lookups = self.0.lock().unwrap_or_else(PoisonError::into_inner);
@@ -49,7 +50,7 @@ impl Resolver {
     }
 
     /// Blocks on DNS. After a failure the last addresses stay in use.
-    fn look_up(&self, name: &str) -> Result<Vec<SocketAddr>, ConfigError> {
+    pub fn look_up(&self, name: &str) -> Result<Vec<SocketAddr>, ConfigError> {
         self.record_result(name, resolve_addresses("address", name))
     }
 
@@ -78,6 +79,10 @@ impl Resolver {
     }
 }
 
+fn parse_numeric_address(name: &str) -> Option<SocketAddr> {
+    split_member_address(name).1.parse().ok()
+}
+
 fn create_lookup_error(name: &str, cause: io::Error) -> ConfigError {
     let (key, address) = ("address".to_owned(), name.to_owned());
     ConfigError::UnresolvedAddress { key, address, cause: Arc::new(cause) }
@@ -94,6 +99,8 @@ struct Peer {
 #[derive(Clone)]
 pub struct PeerAddresses {
     configured_names: Arc<BTreeMap<ReplicaId, String>>,
+    /// The members of a group's route, which override all other names.
+    pub(crate) route_names: BTreeMap<ReplicaId, String>,
     resolver: Resolver,
     peers: BTreeMap<ReplicaId, Peer>,
 }
@@ -133,7 +140,7 @@ impl PeerAddresses {
         let ((sender, results), mut peers) = (mpsc::channel(), BTreeMap::new());
         for (&id, name) in &*configured_names {
             peers.insert(id, Peer { name: name.clone(), addresses: Vec::new() });
-            let is_inline = Some(id) == own_id || name.parse::<SocketAddr>().is_ok();
+            let is_inline = Some(id) == own_id || parse_numeric_address(name).is_some();
             let (resolver, sender, name) = (resolver.clone(), sender.clone(), name.clone());
             let run_lookup =
                 move || drop(sender.send((id, resolver.record_result(&name, resolve_name(&name)))));
@@ -168,7 +175,7 @@ impl PeerAddresses {
         });
         match last_error.filter(|_| peers.values().all(|peer| peer.addresses.is_empty())) {
             Some(error) => Err(error),
-            None => Ok(Self { configured_names, resolver, peers }),
+            None => Ok(Self { configured_names, route_names: BTreeMap::new(), resolver, peers }),
         }
     }
 
@@ -190,7 +197,12 @@ impl PeerAddresses {
 
     /// Returns whether [`Self::update_peers`] may find a new address for `replica` by waiting.
     pub fn has_host_name(&self, replica: ReplicaId) -> bool {
-        self.peers.get(&replica).is_some_and(|peer| peer.name.parse::<SocketAddr>().is_err())
+        self.peers.get(&replica).is_some_and(|peer| parse_numeric_address(&peer.name).is_none())
+    }
+
+    /// Returns the node that runs `replica`, if that belongs to a group.
+    pub fn find_node(&self, replica: ReplicaId) -> Option<NodeId> {
+        split_member_address(&self.peers.get(&replica)?.name).0
     }
 
     /// Returns, in order, the changes after which the transport dials the members of `membership`.
@@ -207,6 +219,7 @@ impl PeerAddresses {
         names.retain(|&id, _| membership.contains(id) || !is_current);
         let members = membership.get_members().iter();
         names.extend(members.filter_map(|member| Some((member.id, member.address.as_ref()?))));
+        names.extend(self.route_names.iter().map(|(&id, name)| (id, name)));
 
         let ended = self.peers.extract_if(.., |id, peer| names.get(id) != Some(&&peer.name));
         let mut changes: Vec<_> = ended.map(|(id, _)| (id, Vec::new())).collect();

@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use vsrlog_format::message::Message;
 use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::route::NodeId;
 use vsrlog_format::types::{ClusterId, ReplicaId, StateMachineName};
 
 use crate::certificates::{Credentials, Identity};
@@ -78,7 +79,10 @@ impl ClientTransportConfig {
                 expected: "a reader, a client or an operator".into(),
                 actual: actual.clone(),
             }),
-            Identity::Client(_) | Identity::Operator(_) | Identity::Reader(_) => Ok(()),
+            Identity::Client(_)
+            | Identity::Operator(_)
+            | Identity::Reader(_)
+            | Identity::Node(_) => Ok(()),
         }
     }
 }
@@ -267,6 +271,7 @@ impl ClientTransport {
         let ClientTransportConfig { cluster_id, credentials, .. } = config;
         let owner = Arc::new(LinkOwner {
             groups: None,
+            group_name: None,
             uplink: Default::default(),
             awaits_first_view: Arc::default(),
             replica_keys: Arc::default(),
@@ -295,16 +300,23 @@ impl ClientTransport {
         replica: ReplicaId,
         addresses: &[SocketAddr],
     ) -> Result<(), TransportError> {
-        let addresses = create_address_list(replica, addresses)?;
+        self.set_member_addresses(replica, None, addresses)
+    }
+
+    /// Like [`Self::set_replica_addresses`], for a `replica` that runs on `node` if that is present. Call
+    /// [`Self::remove_replica`] before its node changes.
+    pub fn set_member_addresses(
+        &self,
+        replica: ReplicaId,
+        node: Option<NodeId>,
+        addresses: &[SocketAddr],
+    ) -> Result<(), TransportError> {
+        let addresses = create_address_list(&Identity::Replica(replica), addresses)?;
+        let peer = node.map_or(Identity::Replica(replica), Identity::Node);
         let link =
             self.find_link(replica).expect("`create_address_list` checks the range of the id");
         let owner = self.owner.clone();
-        self.socket.0.push_command(Command::AddLink(DialTarget {
-            link,
-            replica,
-            addresses,
-            owner,
-        }));
+        self.socket.0.push_command(Command::AddLink(DialTarget { link, peer, addresses, owner }));
         Ok(())
     }
 

@@ -8,12 +8,12 @@
 //! soon after the last heartbeat, although the connection of a killed process times out only after 5 s, and it is
 //! repeated without a backoff until it is answered.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use vsrlog_format::quorum::MAX_REPLICA_COUNT;
-use vsrlog_format::types::ReplicaId;
+use vsrlog_format::route::NodeId;
 
 /// The time without a link before the first request, and between requests.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
@@ -44,47 +44,46 @@ struct Peer {
 }
 
 #[derive(Default)]
-pub(crate) struct DialRequests([Peer; MAX_REPLICA_COUNT]);
+pub(crate) struct DialRequests(BTreeMap<NodeId, Peer>);
 
 impl DialRequests {
     /// The caller also changes or removes the link.
-    pub(crate) fn set_addresses(
-        &mut self,
-        replica: ReplicaId,
-        addresses: Option<Arc<[SocketAddr]>>,
-    ) {
-        if let Some(peer) = self.0.get_mut(replica.to_index()) {
-            peer.addresses = addresses;
-        }
-        self.forget_request(replica);
+    pub(crate) fn set_addresses(&mut self, id: NodeId, addresses: Option<Arc<[SocketAddr]>>) {
+        self.0.entry(id).or_default().addresses = addresses;
+        self.forget_request(id);
     }
 
-    pub(crate) fn forget_request(&mut self, replica: ReplicaId) {
-        if let Some(peer) = self.0.get_mut(replica.to_index()) {
-            (peer.last_request, peer.requested_address) = (None, None);
-        }
+    pub(crate) fn forget_request(&mut self, id: NodeId) {
+        let peer = self.0.entry(id).or_default();
+        (peer.last_request, peer.requested_address) = (None, None);
     }
 
-    pub(crate) fn set_connected(&mut self, replica: ReplicaId, is_connected: bool) {
-        if let Some(peer) = self.0.get_mut(replica.to_index()) {
-            peer.is_connected = is_connected;
-        }
+    /// Makes the next poll stop the dialing that `id` has requested.
+    pub(crate) fn expire_request(&mut self, id: NodeId) {
+        self.0.entry(id).or_default().last_request = None;
     }
 
-    pub(crate) fn is_connected(&self, replica: ReplicaId) -> bool {
-        self.0.get(replica.to_index()).is_some_and(|peer| peer.is_connected)
+    pub(crate) fn set_connected(&mut self, id: NodeId, is_connected: bool) {
+        self.0.entry(id).or_default().is_connected = is_connected;
+    }
+
+    pub(crate) fn is_connected(&self, id: NodeId) -> bool {
+        self.0.get(&id).is_some_and(|peer| peer.is_connected)
+    }
+
+    pub(crate) fn list_connected_peers(&self) -> Vec<NodeId> {
+        self.0.iter().filter(|(_, peer)| peer.is_connected).map(|(&id, _)| id).collect()
     }
 
     pub(crate) fn record_request(
         &mut self,
         now: Instant,
-        sender: ReplicaId,
+        sender: NodeId,
         address: SocketAddr,
         has_new_key: bool,
     ) {
-        if let Some(peer) =
-            self.0.get_mut(sender.to_index()).filter(|peer| peer.addresses.is_none() || has_new_key)
-        {
+        let peer = self.0.entry(sender).or_default();
+        if peer.addresses.is_none() || has_new_key {
             peer.last_request = Some((address, now));
         }
     }
@@ -92,16 +91,15 @@ impl DialRequests {
     pub(crate) fn poll_actions(
         &mut self,
         now: Instant,
-        own_id: ReplicaId,
-        is_heard: impl Fn(ReplicaId) -> bool,
-    ) -> Vec<(ReplicaId, RequestAction)> {
-        let own_address =
-            self.0[own_id.to_index()].addresses.as_ref().map(|addresses| addresses[0]);
-        let poll_peer = |(id, peer): (ReplicaId, &mut Peer)| match id < own_id {
+        own_id: NodeId,
+        is_heard: impl Fn(NodeId) -> bool,
+    ) -> Vec<(NodeId, RequestAction)> {
+        let own_address = self.0.get(&own_id).and_then(|peer| Some(peer.addresses.as_ref()?[0]));
+        let poll_peer = |(&id, peer): (&NodeId, &mut Peer)| match id < own_id {
             true => Some((id, peer.poll_request(now, own_address?, is_heard(id))?)),
             false => Some((id, peer.poll_dialing(now)?)),
         };
-        (0..).map(ReplicaId).zip(&mut self.0).filter_map(poll_peer).collect()
+        self.0.iter_mut().filter_map(poll_peer).collect()
     }
 }
 
@@ -147,7 +145,7 @@ mod tests {
     #[test]
     fn silent_connection_gets_a_request_before_it_times_out() {
         let (mut requests, start) = (DialRequests::default(), Instant::now());
-        let ([lower, own_id], address) = ([0, 1].map(ReplicaId), ([127, 0, 0, 1], 1).into());
+        let ([lower, own_id], address) = ([0, 1].map(NodeId), ([127, 0, 0, 1], 1).into());
         [lower, own_id]
             .into_iter()
             .for_each(|id| requests.set_addresses(id, Some([address].into())));
@@ -171,7 +169,7 @@ mod tests {
     #[test]
     fn request_overrides_no_address_and_expires_only_without_a_connection() {
         let (mut requests, now) = (DialRequests::default(), Instant::now());
-        let [own_id, known, unknown] = [0, 1, 2].map(ReplicaId);
+        let [own_id, known, unknown] = [0, 1, 2].map(NodeId);
         let address = SocketAddr::from(([127, 0, 0, 1], 2));
         requests.set_addresses(known, Some([([127, 0, 0, 1], 1).into()].into()));
         requests.record_request(now, known, address, false);

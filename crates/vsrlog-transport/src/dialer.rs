@@ -293,6 +293,7 @@ mod tests {
         let authority = CertificateAuthority::generate().unwrap();
         let owner = Arc::new(LinkOwner {
             groups: None,
+            group_name: None,
             uplink: Default::default(),
             awaits_first_view: Arc::default(),
             replica_keys: Arc::default(),
@@ -303,7 +304,12 @@ mod tests {
         });
         let (start, addresses) = (Instant::now(), [([127, 0, 0, 1], 1).into()].into());
         let mut dialer = Dialer::new(Profile::ClientDialer, start);
-        dialer.add_link(DialTarget { link: 0, replica: ReplicaId(0), addresses, owner });
+        dialer.add_link(DialTarget {
+            link: 0,
+            peer: Identity::Replica(ReplicaId(0)),
+            addresses,
+            owner,
+        });
         dialer.poll_actions(start);
         dialer.handle_connected(0);
         let count_probes = |dialer: &mut Dialer, end_s| {

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use vsrlog_format::message::PROTOCOL_VERSIONS;
+use vsrlog_format::route::NodeId;
 use vsrlog_format::types::{ClusterId, Epoch, ReplicaId, StateMachineName};
 
 use crate::certificates::Identity;
@@ -58,6 +59,10 @@ pub enum ConnectionError {
     UnknownGroup,
     #[error("{actual} listens at {address}, expected replica {expected}")]
     WrongReplica { address: SocketAddr, expected: ReplicaId, actual: Identity },
+    #[error("{actual} listens at {address}, expected node {expected}")]
+    WrongNode { address: SocketAddr, expected: NodeId, actual: Identity },
+    #[error("the certificate is limited to prefixes of group names, and none of them matches")]
+    GroupNotPermitted,
     #[error("the peer runs {actual}, and this replica runs {expected}")]
     WrongStateMachine { expected: StateMachineName, actual: StateMachineName },
     #[error("another process runs as the same replica")]
@@ -113,6 +118,7 @@ impl ConnectionError {
                 | Self::UntrustedPeer(_)
                 | Self::WrongCluster { .. }
                 | Self::WrongReplica { .. }
+                | Self::WrongNode { .. }
                 | Self::PeerKeyRevoked { .. }
                 | Self::Protocol(_)
         )
@@ -131,12 +137,14 @@ impl ConnectionError {
                 | Self::CertificateRejected(_)
                 | Self::WrongCluster { .. }
                 | Self::WrongReplica { .. }
+                | Self::WrongNode { .. }
                 | Self::WrongStateMachine { .. }
                 | Self::DuplicateReplica
                 | Self::PeerKeyRevoked { .. }
                 | Self::OwnKeyRevoked { .. }
                 | Self::UnsupportedVersion(_)
                 | Self::RoleNotPermitted
+                | Self::GroupNotPermitted
         )
     }
 }

@@ -214,6 +214,7 @@ fn create_owner(credentials: &Credentials) -> LinkOwner {
     let (cluster_id, credentials) = (ClusterId::UNASSIGNED, credentials.clone());
     LinkOwner {
         groups: None,
+        group_name: None,
         cluster_id,
         process: None,
         awaits_first_view: Arc::default(),

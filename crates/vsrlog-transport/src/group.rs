@@ -4,14 +4,15 @@
 //! names. Messages for a group that does not run are dropped at once, so they hold none of a shared connection's credit.
 
 use std::ops::Deref;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use foldhash::HashMap;
 use vsrlog_format::message::{Message, TrafficClass};
-use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::route::NodeId;
 use vsrlog_format::types::{ClusterId, ConnectionId, ReplicaId, StateMachineName};
 
+use crate::certificates::to_peer_id;
 use crate::connection::MessageBatch;
 use crate::error::TransportError;
 use crate::link::{LinkOwner, ReplicaProcess};
@@ -28,15 +29,21 @@ struct Group {
 }
 
 /// The groups that run on a node, and its evidence that other nodes run.
-#[derive(Default)]
 pub(crate) struct GroupTable {
     groups: RwLock<HashMap<ClusterId, Group>>,
     /// By node. See [`NodeTransport::probe_peer`].
-    arrival_counts: [AtomicU64; MAX_REPLICA_COUNT],
+    arrival_counts: Box<[AtomicU32]>,
+}
+
+impl Default for GroupTable {
+    fn default() -> Self {
+        let arrival_counts = (0..=u16::MAX).map(|_| AtomicU32::new(0)).collect();
+        Self { groups: RwLock::default(), arrival_counts }
+    }
 }
 
 impl GroupTable {
-    pub(crate) fn record_arrival(&self, sender: ReplicaId) {
+    pub(crate) fn record_arrival(&self, sender: NodeId) {
         self.arrival_counts[sender.to_index()].fetch_add(1, Ordering::Relaxed);
     }
 
@@ -45,10 +52,10 @@ impl GroupTable {
         groups.get(&group_id).map(|group| group.client_owner.clone())
     }
 
-    pub(crate) fn deliver_messages(&self, sender: ReplicaId, batch: MessageBatch) {
+    pub(crate) fn deliver_messages(&self, sender: NodeId, batch: MessageBatch) {
         let groups = self.groups.read().unwrap_or_else(PoisonError::into_inner);
         if let Some(group) = groups.get(&batch.get_cluster_id()) {
-            (group.sink)(ReplicaEvent::ReplicaMessages(sender, batch));
+            (group.sink)(ReplicaEvent::NodeMessages(sender, batch));
         }
     }
 }
@@ -56,11 +63,11 @@ impl GroupTable {
 impl NodeTransport {
     /// Makes the node `peer` send a packet, unless one is already awaited. Returns a number that changes whenever a
     /// packet of that node arrives in any [`PeerLoop`], or `None` if it is not connected or this node is for one group.
-    pub fn probe_peer(&self, peer: ReplicaId) -> Option<u64> {
+    pub fn probe_peer(&self, peer: NodeId) -> Option<u64> {
         let table = self.bulk_owner.groups.as_ref().filter(|_| self.is_connected(peer))?;
         self.find_peer_mailbox(0, peer, TrafficClass::Heartbeat)?
             .push_command(Command::ProbeLink(peer.0.into()));
-        Some(table.arrival_counts[peer.to_index()].load(Ordering::Relaxed))
+        Some(table.arrival_counts[peer.to_index()].load(Ordering::Relaxed).into())
     }
 }
 
@@ -92,6 +99,7 @@ impl ReplicaTransport {
     pub fn open_group(
         node: &Arc<NodeTransport>,
         group_id: ClusterId,
+        group_name: &str,
         state_machine: StateMachineName,
         sink: impl Fn(ReplicaEvent) + Send + Sync + 'static,
     ) -> Result<Self, TransportError> {
@@ -107,6 +115,7 @@ impl ReplicaTransport {
         let owner = Arc::new(LinkOwner {
             cluster_id: group_id,
             groups: None,
+            group_name: Some(group_name.to_owned()),
             process: node_owner.process.map(|process| ReplicaProcess { state_machine, ..process }),
             awaits_first_view: Arc::default(),
             credentials: node_owner.credentials.clone(),
@@ -153,9 +162,14 @@ impl ReplicaTransport {
     /// Queues `message` for the next hop `replica`. Never blocks. The message is dropped if the
     /// replica is not connected or the queue of its traffic class is full.
     pub fn send_to_replica(&self, replica: ReplicaId, message: Message) {
+        self.send_to_node(to_peer_id(replica), message);
+    }
+
+    /// Like [`Self::send_to_replica`], for the replica of this group on `node`.
+    pub fn send_to_node(&self, node: NodeId, message: Message) {
         let mailbox =
-            self.find_peer_mailbox(self.loop_index, replica, message.payload.get_traffic_class());
-        let command = Command::SendForGroup(replica.0.into(), self.owner.cluster_id, message);
+            self.find_peer_mailbox(self.loop_index, node, message.payload.get_traffic_class());
+        let command = Command::SendForGroup(node.0.into(), self.owner.cluster_id, message);
         self.queue_command(mailbox, command, &mut PendingSends::default());
     }
 

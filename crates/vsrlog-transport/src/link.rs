@@ -102,6 +102,8 @@ pub(crate) struct LinkOwner {
     /// Present for a node with many groups. Messages between nodes may then name any group, and each connection of a
     /// client passes to the owner of the group in its hello.
     pub(crate) groups: Option<Arc<GroupTable>>,
+    /// Present for a group of such a node.
+    pub(crate) group_name: Option<String>,
     /// Absent for a client.
     pub(crate) process: Option<ReplicaProcess>,
     /// Whether this is a replica that has not seen its cluster start a view. Only an acceptor reports it.
@@ -115,14 +117,34 @@ pub(crate) struct LinkOwner {
     pub(crate) sink: Box<dyn Fn(LinkId, LinkEvent<'_>) + Send + Sync>,
 }
 
-/// A replica to which a driver keeps a link connected.
+/// A replica or a node to which a driver keeps a link connected.
 #[derive(Clone)]
 pub(crate) struct DialTarget {
     pub(crate) link: LinkId,
-    pub(crate) replica: ReplicaId,
+    pub(crate) peer: Identity,
     /// Not empty. They are dialed in turn until the replica answers at one.
     pub(crate) addresses: Arc<[SocketAddr]>,
     pub(crate) owner: Arc<LinkOwner>,
+}
+
+impl DialTarget {
+    /// Fails unless `actual`, which has answered at `address`, is the target.
+    pub(crate) fn check_identity(
+        &self,
+        actual: &Identity,
+        address: SocketAddr,
+    ) -> Result<(), ConnectionError> {
+        match self.peer {
+            _ if self.peer == *actual => Ok(()),
+            Identity::Node(expected) => {
+                Err(ConnectionError::WrongNode { address, expected, actual: actual.clone() })
+            }
+            Identity::Replica(expected) => {
+                Err(ConnectionError::WrongReplica { address, expected, actual: actual.clone() })
+            }
+            _ => Err(ConnectionError::RoleNotPermitted),
+        }
+    }
 }
 
 /// Checks the number of replicas, and that those known from `first_dialed_index` on can be dialed.
@@ -137,28 +159,31 @@ pub(crate) fn validate_addresses(
         )));
     }
     (0..).zip(addresses).skip(first_dialed_index).try_for_each(|(id, address)| {
-        address.map_or(Ok(()), |address| validate_address(ReplicaId(id), address))
+        address
+            .map_or(Ok(()), |address| validate_address(&Identity::Replica(ReplicaId(id)), address))
     })
 }
 
-fn validate_address(replica: ReplicaId, address: SocketAddr) -> Result<(), TransportError> {
-    let problem = if replica.to_index() >= MAX_REPLICA_COUNT {
+fn validate_address(peer: &Identity, address: SocketAddr) -> Result<(), TransportError> {
+    let problem = if let Identity::Replica(replica) = peer
+        && replica.to_index() >= MAX_REPLICA_COUNT
+    {
         format!("the replica id is {replica}, expected one below {MAX_REPLICA_COUNT}")
     } else if address.port() == 0 || address.ip().is_unspecified() {
-        format!("replica {replica} has address {address}, expected a specific IP address and port")
+        format!("{peer} has address {address}, expected a specific IP address and port")
     } else {
         return Ok(());
     };
     Err(TransportError::InvalidConfig(problem))
 }
 
-/// Returns the `addresses` of a [`DialTarget`] for `replica`.
+/// Returns the `addresses` of a [`DialTarget`] for `peer`.
 pub(crate) fn create_address_list(
-    replica: ReplicaId,
+    peer: &Identity,
     addresses: &[SocketAddr],
 ) -> Result<Arc<[SocketAddr]>, TransportError> {
     if addresses.is_empty() {
-        return Err(TransportError::InvalidConfig(format!("replica {replica} has no address")));
+        return Err(TransportError::InvalidConfig(format!("{peer} has no address")));
     }
-    addresses.iter().map(|&address| validate_address(replica, address).map(|()| address)).collect()
+    addresses.iter().map(|&address| validate_address(peer, address).map(|()| address)).collect()
 }

@@ -1,6 +1,6 @@
 //! The port, the threads and the connections of a node, which all of its groups share.
 //!
-//! A node has the id of its replicas. Of two nodes, the one with the lower id dials the other: once for bulk
+//! A replica outside a deployment is a node with the id of that replica. Of two nodes, the one with the lower id dials the other: once for bulk
 //! transfers, and once for each [`PeerLoop`], in which that connection has a driver of its own. Bulk transfers have two
 //! threads, for the lower and for the higher peers, and clients have a few. The higher id can ask to be dialed (see
 //! `dial_requests`).
@@ -10,19 +10,19 @@
 use std::cmp;
 use std::net::SocketAddr;
 use std::num::NonZero;
-use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Instant;
 
 use vsrlog_format::message::TrafficClass;
 use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::route::NodeId;
 use vsrlog_format::types::{
     BootId, ClientAddress, ClusterId, ConnectionId, Epoch, ReplicaId, StateMachineName,
 };
 
 use crate::body_pool::BodyPool;
-use crate::certificates::{Credentials, Identity};
+use crate::certificates::{Credentials, Identity, to_peer_id};
 use crate::congestion::Uplink;
 use crate::connection::MessageBatch;
 use crate::dial_requests::{DialRequests, RequestAction};
@@ -39,7 +39,7 @@ use crate::peer_loop::{PeerInbox, PeerLoop};
 use crate::polling::PollingWindow;
 use crate::profile::{NetworkOptions, Profile};
 use crate::revocation::ReplicaKeys;
-use crate::routing::{BULK_ROUTE, MAX_LOOP_COUNT, RoutingTable};
+use crate::routing::{BULK_ROUTE, MAX_LOOP_COUNT, PEER_CLASS_COUNT, RoutingTable, get_peer_class};
 use crate::socket::{PacketSocket, select_dial_address};
 use crate::statistics::{Counters, TransportStatistics};
 use crate::waker::Waker;
@@ -54,6 +54,9 @@ pub struct ReplicaTransportConfig {
     pub cluster_id: ClusterId,
     /// The local replica.
     pub replica_id: ReplicaId,
+    /// Present for a node of a deployment. The only entry of `replica_addresses` is then its own, and it gets its
+    /// peers from [`NodeTransport::set_peer_addresses`].
+    pub node_id: Option<NodeId>,
     /// Peers with another state machine are rejected. The default is the empty name.
     pub state_machine: StateMachineName,
     /// The UDP address on which replicas and clients are accepted.
@@ -93,6 +96,7 @@ impl ReplicaTransportConfig {
         Self {
             cluster_id,
             replica_id,
+            node_id: None,
             state_machine: StateMachineName::default(),
             listen_address,
             replica_addresses: replica_addresses.into_iter().map(Into::into).collect(),
@@ -120,7 +124,10 @@ impl ReplicaTransportConfig {
                 self.client_thread_count
             )));
         }
-        let (expected, actual) = (Identity::Replica(replica), self.credentials.get_identity());
+        let (expected, actual) = (
+            self.node_id.map_or(Identity::Replica(replica), Identity::Node),
+            self.credentials.get_identity(),
+        );
         if *actual != expected {
             let (expected, actual) = (expected.to_string(), actual.clone());
             return Err(TransportError::WrongCertificate { expected, actual });
@@ -134,6 +141,10 @@ impl ReplicaTransportConfig {
 pub enum ReplicaEvent {
     /// Messages from the authenticated replica, which may be relaying them for their `sender`.
     ReplicaMessages(ReplicaId, MessageBatch),
+    /// Messages for one group from the authenticated node, which need not have a member of it.
+    NodeMessages(NodeId, MessageBatch),
+    /// Like [`Self::ReplicaDisconnected`], for a node of a deployment.
+    NodeDisconnected(NodeId, ConnectionError),
     /// Messages from a client, all of [`TrafficClass::FromClient`].
     ClientMessages(ClientAddress, MessageBatch),
     /// Messages can now be sent to the replica. Those sent earlier may have been dropped.
@@ -189,8 +200,8 @@ impl DialSettings {
 /// The connections of one event loop to the other nodes.
 struct PeerLinks {
     inbox: PeerInbox,
-    /// By replica id. One is started for each higher id that gets an address.
-    dialers: [OnceLock<Arc<Mailbox>>; MAX_REPLICA_COUNT],
+    /// By class. One is started when a higher id of that class gets an address.
+    dialers: [OnceLock<Arc<Mailbox>>; PEER_CLASS_COUNT],
     owner: Arc<LinkOwner>,
 }
 
@@ -240,14 +251,16 @@ impl NodeTransport {
             return Err(TransportError::InvalidConfig(message));
         }
         let (replica, client_driver_count) = (config.replica_id, config.client_thread_count);
+        let own_id = config.node_id.unwrap_or(to_peer_id(replica));
         let routing_table =
-            RoutingTable { replica, loop_count: wakers.len() as u8, client_driver_count };
+            RoutingTable { own_id, loop_count: wakers.len() as u8, client_driver_count };
         let sockets = routing_table.bind_sockets(config.listen_address, config.network)?;
         let workers: Vec<_> = (0..=client_driver_count)
             .map(|_| Worker::new(wakers[0].get_polling_window().clone()))
             .collect::<Result<_, _>>()?;
-        let peer_mailboxes =
-            wakers.iter().flat_map(|waker| (0..replica.0).map(|_| Mailbox::for_thread(waker)));
+        let peer_mailboxes = wakers.iter().flat_map(|waker| {
+            (0..routing_table.count_lower_classes()).map(|_| Mailbox::for_thread(waker))
+        });
         let acceptors =
             peer_mailboxes.chain(workers.iter().map(|worker| worker.mailbox.clone())).collect();
         let mut bulk_dialer = Worker::new(PollingWindow::default())?;
@@ -261,6 +274,7 @@ impl NodeTransport {
         };
         let owners = OwnerFactory {
             config: &config,
+            own_id,
             process,
             sink: &sink,
             bulk_mailbox: &bulk_mailbox,
@@ -302,17 +316,18 @@ impl NodeTransport {
         };
         transport.start_acceptors(sockets, &owners)?;
         for (id, address) in (0..).zip(&config.replica_addresses) {
-            address
-                .map_or(Ok(()), |address| transport.set_replica_address(ReplicaId(id), address))?;
+            let id = config.node_id.unwrap_or(NodeId(id));
+            address.map_or(Ok(()), |address| transport.set_peer_addresses(id, &[address]))?;
         }
         if let Some(address) = config.replica_addresses[replica.to_index()]
             && address != config.listen_address
-            && let Ok(addresses) = create_address_list(replica, &[address])
+            && let peer = config.credentials.get_identity().clone()
+            && let Ok(addresses) = create_address_list(&peer, &[address])
         {
-            let (link, owner) = (replica.0.into(), transport.bulk_owner.clone());
+            let (link, owner) = (own_id.0.into(), transport.bulk_owner.clone());
             bulk_mailbox.push_command(Command::AddLink(DialTarget {
                 link,
-                replica,
+                peer,
                 addresses,
                 owner,
             }));
@@ -337,28 +352,40 @@ impl NodeTransport {
         replica: ReplicaId,
         addresses: &[SocketAddr],
     ) -> Result<(), TransportError> {
+        self.set_peer_addresses(to_peer_id(replica), addresses)
+    }
+
+    /// Like [`Self::set_replica_addresses`], for the node `peer`.
+    pub fn set_peer_addresses(
+        &self,
+        peer: NodeId,
+        addresses: &[SocketAddr],
+    ) -> Result<(), TransportError> {
         let mut requests = lock_requests(&self.dial_requests);
-        let addresses = create_address_list(replica, addresses);
+        let addresses = create_address_list(&self.get_peer_identity(peer), addresses);
         if let Ok(addresses) = &addresses {
-            requests.set_addresses(replica, Some(addresses.clone()));
+            requests.set_addresses(peer, Some(addresses.clone()));
         }
         // A replica with a lower id dials this one.
-        if replica <= self.routing_table.replica {
+        if peer <= self.routing_table.own_id {
             return Ok(());
         }
-        self.start_dialing(replica, &addresses?)
+        self.start_dialing(peer, &addresses?)
     }
 
     /// Asks the lower replicas that are not connected, or for which `is_heard` returns false, to dial this one. Dials
-    /// the higher ones that have asked and have no address. Call it at least ten times per second.
+    /// the higher ones that have asked and have no address. Call it at least ten times per second. A node of a deployment does
+    /// not call `is_heard`.
     pub fn process_dial_requests(
         &self,
         is_heard: impl Fn(ReplicaId) -> bool,
     ) -> Result<(), TransportError> {
+        let is_sole_group = self.bulk_owner.groups.is_none();
+        let is_heard = |id: NodeId| !is_sole_group || is_heard(ReplicaId(id.0 as u8));
         let mut requests = lock_requests(&self.dial_requests);
         let mut result = Ok(());
         for (replica, action) in
-            requests.poll_actions(Instant::now(), self.routing_table.replica, is_heard)
+            requests.poll_actions(Instant::now(), self.routing_table.own_id, is_heard)
         {
             match action {
                 RequestAction::SendRequest { addresses, own_address } => {
@@ -371,23 +398,23 @@ impl NodeTransport {
                         result = Err(error);
                     }
                 }
-                RequestAction::StopDialing => self.stop_dialing(replica, &mut requests),
+                RequestAction::StopDialing => self.close_links(replica, &mut requests),
             }
         }
         result
     }
 
-    fn send_dial_request(
-        &self,
-        replica: ReplicaId,
-        addresses: Arc<[SocketAddr]>,
-        own_address: SocketAddr,
-    ) {
+    fn get_peer_identity(&self, id: NodeId) -> Identity {
+        self.credentials.get_identity().to_peer_identity(id)
+    }
+
+    fn send_dial_request(&self, id: NodeId, addresses: Arc<[SocketAddr]>, own_address: SocketAddr) {
         let LinkOwner { cluster_id, process, .. } = *self.bulk_owner;
         let requested_address = EncodedAddress::encode_address(own_address);
         let (mailbox, bulk_owner) = (self.bulk_dialer.mailbox.clone(), self.bulk_owner.clone());
         let owner = Arc::new(LinkOwner {
             groups: None,
+            group_name: None,
             uplink: Default::default(),
             awaits_first_view: Arc::default(),
             cluster_id,
@@ -404,7 +431,8 @@ impl NodeTransport {
                 }
             }),
         });
-        let target = DialTarget { link: replica.0.into(), replica, addresses, owner };
+        let target =
+            DialTarget { link: id.0.into(), peer: self.get_peer_identity(id), addresses, owner };
         self.bulk_dialer.mailbox.push_command(Command::AddLink(target));
     }
 
@@ -416,13 +444,15 @@ impl NodeTransport {
         addresses: &[SocketAddr],
         epoch: Epoch,
     ) {
-        let (Ok(addresses), Epoch(1..)) = (create_address_list(replica, addresses), epoch) else {
+        let peer = Identity::Replica(replica);
+        let (Ok(addresses), Epoch(1..)) = (create_address_list(&peer, addresses), epoch) else {
             return;
         };
         let LinkOwner { cluster_id, process, .. } = *self.bulk_owner;
         let (removal_epoch, mailbox) = (epoch.0.to_le_bytes(), self.bulk_dialer.mailbox.clone());
         let owner = Arc::new(LinkOwner {
             groups: None,
+            group_name: None,
             uplink: Default::default(),
             awaits_first_view: Arc::default(),
             cluster_id,
@@ -436,67 +466,79 @@ impl NodeTransport {
         });
         // The replica may also have its ordinary link, after a dial request.
         let link = (MAX_REPLICA_COUNT + replica.to_index()) as LinkId;
-        let target = DialTarget { link, replica, addresses, owner };
+        let target = DialTarget { link, peer, addresses, owner };
         self.bulk_dialer.mailbox.push_command(Command::AddLink(target));
     }
 
     fn start_dialing(
         &self,
-        replica: ReplicaId,
+        id: NodeId,
         addresses: &Arc<[SocketAddr]>,
     ) -> Result<(), TransportError> {
         let mut dialers = vec![(&self.bulk_dialer.mailbox, self.bulk_owner.clone())];
         for (loop_index, links) in self.peer_links.iter().enumerate() {
-            dialers.push((self.get_or_start_dialer(loop_index, replica)?, links.owner.clone()));
+            dialers.push((self.get_or_start_dialer(loop_index, id)?, links.owner.clone()));
         }
         for (mailbox, owner) in dialers.into_iter().rev() {
-            let target =
-                DialTarget { link: replica.0.into(), replica, addresses: addresses.clone(), owner };
-            mailbox.push_command(Command::AddLink(target));
+            let (peer, addresses) = (self.get_peer_identity(id), addresses.clone());
+            mailbox.push_command(Command::AddLink(DialTarget {
+                link: id.0.into(),
+                peer,
+                addresses,
+                owner,
+            }));
         }
         Ok(())
     }
 
     /// Stops dialing `replica`, and closes the connections to it if this replica had dialed them.
     pub fn remove_replica(&self, replica: ReplicaId) {
+        self.remove_peer(to_peer_id(replica));
+    }
+
+    /// Like [`Self::remove_replica`], for the node `peer`. A node of a deployment also closes accepted connections.
+    pub fn remove_peer(&self, peer: NodeId) {
         let mut requests = lock_requests(&self.dial_requests);
-        requests.set_addresses(replica, None);
-        self.stop_dialing(replica, &mut requests);
-        if replica < self.routing_table.replica {
+        requests.set_addresses(peer, None);
+        if peer > self.routing_table.own_id || self.bulk_owner.groups.is_some() {
+            self.close_links(peer, &mut requests);
+        }
+        if peer < self.routing_table.own_id {
             // This ends an unanswered dial request.
-            self.bulk_dialer.mailbox.push_command(Command::RemoveLink(replica.0.into()));
+            self.bulk_dialer.mailbox.push_command(Command::RemoveLink(peer.0.into()));
         }
     }
 
-    fn stop_dialing(&self, replica: ReplicaId, requests: &mut DialRequests) {
-        let dialers =
-            Vec::from_iter(self.peer_links.iter().filter_map(|links| links.find_dialer(replica)));
-        if !dialers.is_empty() {
-            // A removed link reports no disconnection.
-            requests.set_connected(replica, false);
-            for mailbox in dialers.into_iter().chain([&self.bulk_dialer.mailbox]) {
-                mailbox.push_command(Command::RemoveLink(replica.0.into()));
+    fn close_links(&self, peer: NodeId, requests: &mut DialRequests) {
+        // A removed link reports no disconnection.
+        requests.set_connected(peer, false);
+        let links = (0..self.peer_links.len()).map(|index| (index, TrafficClass::Control));
+        for (loop_index, traffic_class) in links.chain([(0, TrafficClass::Bulk)]) {
+            if let Some(mailbox) = self.find_peer_mailbox(loop_index, peer, traffic_class) {
+                mailbox.push_command(Command::RemoveLink(peer.0.into()));
             }
         }
     }
 
-    /// Returns the driver for a message of `traffic_class` from the event loop at `loop_index` to `replica`.
+    /// Returns the driver for a message of `traffic_class` from the event loop at `loop_index` to `peer`.
     pub(crate) fn find_peer_mailbox(
         &self,
         loop_index: usize,
-        replica: ReplicaId,
+        peer: NodeId,
         traffic_class: TrafficClass,
     ) -> Option<&Arc<Mailbox>> {
         let table = self.routing_table;
-        match (traffic_class, replica.cmp(&table.replica)) {
+        match (traffic_class, peer.cmp(&table.own_id)) {
             (_, cmp::Ordering::Equal) => None,
             (TrafficClass::Bulk, cmp::Ordering::Greater) => Some(&self.bulk_dialer.mailbox),
             (TrafficClass::Bulk, cmp::Ordering::Less) => {
                 Some(&self.acceptors[table.get_bulk_index()])
             }
-            (_, cmp::Ordering::Greater) => self.peer_links[loop_index].find_dialer(replica),
+            (_, cmp::Ordering::Greater) => {
+                self.peer_links[loop_index].dialers[get_peer_class(peer)].get()
+            }
             (_, cmp::Ordering::Less) => {
-                Some(&self.acceptors[table.get_peer_index(loop_index, replica)])
+                Some(&self.acceptors[table.get_peer_index(loop_index, peer)])
             }
         }
     }
@@ -507,9 +549,14 @@ impl NodeTransport {
         usize::from(group_id.0.iter().fold(0, |hash, byte| hash ^ byte)) % self.peer_links.len()
     }
 
-    /// Returns whether the first [`PeerLoop`] has a connection to `replica`.
-    pub fn is_connected(&self, replica: ReplicaId) -> bool {
-        lock_requests(&self.dial_requests).is_connected(replica)
+    /// Returns whether the first [`PeerLoop`] has a connection to `peer`.
+    pub fn is_connected(&self, peer: NodeId) -> bool {
+        lock_requests(&self.dial_requests).is_connected(peer)
+    }
+
+    /// Returns the nodes for which [`Self::is_connected`] holds, in the order of their ids.
+    pub fn list_connected_peers(&self) -> Vec<NodeId> {
+        lock_requests(&self.dial_requests).list_connected_peers()
     }
 
     /// Returns the bound address, which tells the port if `listen_address` had port 0.
@@ -563,18 +610,17 @@ impl NodeTransport {
         owners: &OwnerFactory<'_>,
     ) -> Result<(), TransportError> {
         let OwnerFactory { config, sink, .. } = *owners;
-        let (routing_table, own_index) = (self.routing_table, config.replica_id.to_index());
+        let routing_table = self.routing_table;
+        let class_count = usize::from(routing_table.count_lower_classes());
         for (index, socket) in sockets.into_iter().enumerate() {
             let worker_index = index.checked_sub(routing_table.get_bulk_index());
             let (profile, admit_peer) = match worker_index {
-                None => {
-                    (Profile::Replica, admit_replicas(index % own_index..index % own_index + 1))
-                }
-                Some(0) => (Profile::Bulk, admit_replicas(0..own_index)),
+                None => (Profile::Replica, admit_peers(owners, Some(index % class_count))),
+                Some(0) => (Profile::Bulk, admit_peers(owners, None)),
                 Some(number) => (Profile::ClientAcceptor, admit_clients(config, number - 1)),
             };
             let (owner, mailboxes) =
-                (owners.create_owner(profile, index < own_index), self.acceptors.clone());
+                (owners.create_owner(profile, index < class_count), self.acceptors.clone());
             let driver_config = DriverConfig {
                 profile,
                 options: config.network,
@@ -586,7 +632,7 @@ impl NodeTransport {
             };
             let driver = Driver::new(socket, driver_config);
             match worker_index {
-                None => self.peer_links[index / own_index].inbox.add_driver(driver),
+                None => self.peer_links[index / class_count].inbox.add_driver(driver),
                 Some(0) => {
                     self.workers[0].spawn_thread("net-bulk-in".into(), None, driver, sink)?
                 }
@@ -604,10 +650,10 @@ impl NodeTransport {
     fn get_or_start_dialer(
         &self,
         loop_index: usize,
-        replica: ReplicaId,
+        peer: NodeId,
     ) -> Result<&Arc<Mailbox>, TransportError> {
         let PeerLinks { inbox, dialers, .. } = &self.peer_links[loop_index];
-        let slot = &dialers[replica.to_index()];
+        let slot = &dialers[get_peer_class(peer)];
         if let Some(mailbox) = slot.get() {
             return Ok(mailbox);
         }
@@ -621,20 +667,21 @@ impl NodeTransport {
     }
 }
 
-impl PeerLinks {
-    fn find_dialer(&self, replica: ReplicaId) -> Option<&Arc<Mailbox>> {
-        self.dialers.get(replica.to_index())?.get()
-    }
-}
-
 fn lock_requests(requests: &Mutex<DialRequests>) -> MutexGuard<'_, DialRequests> {
     requests.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// The link of a replica is its id.
-fn admit_replicas(indexes: Range<usize>) -> AdmitPeer {
-    Box::new(move |peer, _| match peer {
-        Identity::Replica(replica) if indexes.contains(&replica.to_index()) => Ok(replica.0.into()),
+/// Admits the lower ids of `class`, or of all classes. The link of a peer is its id.
+fn admit_peers(owners: &OwnerFactory<'_>, class: Option<usize>) -> AdmitPeer {
+    let (own_id, own_identity) = (owners.own_id, owners.config.credentials.get_identity().clone());
+    Box::new(move |peer, _| match peer.find_peer_id() {
+        Some(id)
+            if id < own_id
+                && *peer == own_identity.to_peer_identity(id)
+                && class.is_none_or(|class| class == get_peer_class(id)) =>
+        {
+            Ok(id.0.into())
+        }
         _ => Err(ConnectionError::RoleNotPermitted),
     })
 }
@@ -642,11 +689,12 @@ fn admit_replicas(indexes: Range<usize>) -> AdmitPeer {
 /// The link of a client is its connection id, which is `thread_index` modulo the thread count.
 fn admit_clients(config: &ReplicaTransportConfig, thread_index: usize) -> AdmitPeer {
     let (stride, limit) = (LinkId::from(config.client_thread_count), config.max_clients_per_thread);
-    let mut link = thread_index as LinkId;
+    let (mut link, is_node) = (thread_index as LinkId, config.node_id.is_some());
     Box::new(move |peer, client_count| match peer {
         Identity::Replica(_) => Err(ConnectionError::RoleNotPermitted),
+        Identity::Node(_) if !is_node => Err(ConnectionError::RoleNotPermitted),
         _ if client_count >= limit => Err(ConnectionError::TooManyClients),
-        Identity::Client(_) | Identity::Operator(_) | Identity::Reader(_) => {
+        Identity::Client(_) | Identity::Operator(_) | Identity::Reader(_) | Identity::Node(_) => {
             link += stride;
             Ok(link)
         }
@@ -656,6 +704,7 @@ fn admit_clients(config: &ReplicaTransportConfig, thread_index: usize) -> AdmitP
 /// What the [`LinkOwner`]s of a node share.
 struct OwnerFactory<'a> {
     config: &'a ReplicaTransportConfig,
+    own_id: NodeId,
     process: ReplicaProcess,
     sink: &'a Sink,
     bulk_mailbox: &'a Arc<Mailbox>,
@@ -668,25 +717,30 @@ struct OwnerFactory<'a> {
 impl OwnerFactory<'_> {
     /// Of the links to a peer, one `reports_state`, and thereby stands for all.
     fn create_owner(&self, profile: Profile, reports_state: bool) -> Arc<LinkOwner> {
-        let Self { config, process, sink, bulk_mailbox, .. } = *self;
+        let Self { config, own_id, process, sink, bulk_mailbox, .. } = *self;
         let (dial_requests, groups) = (self.dial_requests.clone(), self.groups.clone());
-        let (sink, bulk_mailbox, own_id) = (sink.clone(), bulk_mailbox.clone(), config.replica_id);
+        let (sink, bulk_mailbox) = (sink.clone(), bulk_mailbox.clone());
         let handle_event = move |link, event: LinkEvent<'_>| {
             if profile == Profile::ClientAcceptor {
                 return sink(convert_client_event(ConnectionId(link), event));
             }
-            let replica = ReplicaId(link as u8);
+            // Only the transport of a sole group reports `replica`.
+            let (peer, replica) = (NodeId(link as u16), ReplicaId(link as u8));
+            let report_disconnection = |error| match groups {
+                Some(_) => sink(ReplicaEvent::NodeDisconnected(peer, error)),
+                None => sink(ReplicaEvent::ReplicaDisconnected(replica, error)),
+            };
             if let LinkEvent::Disconnected(ConnectionError::OwnKeyRevoked { epoch }) = event {
                 sink(ReplicaEvent::KeyRevoked(epoch));
             }
             match event {
                 LinkEvent::Messages(_, batch) => match &groups {
-                    Some(groups) => groups.deliver_messages(replica, batch),
+                    Some(groups) => groups.deliver_messages(peer, batch),
                     None => sink(ReplicaEvent::ReplicaMessages(replica, batch)),
                 },
                 LinkEvent::Silent | LinkEvent::DataArriving | LinkEvent::RequestInTransit => {}
                 LinkEvent::DialRequested { address, has_new_key } => lock_requests(&dial_requests)
-                    .record_request(Instant::now(), replica, address, has_new_key),
+                    .record_request(Instant::now(), peer, address, has_new_key),
                 LinkEvent::RemovalNotification(epoch) => {
                     sink(ReplicaEvent::RemovalNotification(epoch))
                 }
@@ -694,22 +748,27 @@ impl OwnerFactory<'_> {
                 LinkEvent::Refused(address, error) => {
                     sink(ReplicaEvent::ReplicaRefused(address, error))
                 }
-                LinkEvent::Disconnected(error) if replica == own_id => {
+                LinkEvent::Disconnected(error) if peer == own_id => {
                     bulk_mailbox.push_command(Command::RemoveLink(link));
                     if error == ConnectionError::DuplicateReplica {
-                        sink(ReplicaEvent::ReplicaDisconnected(replica, error));
+                        report_disconnection(error);
                     }
                 }
                 _ if !reports_state => {}
                 LinkEvent::Connected(..) => {
                     // The peer may have restarted, which an idle bulk connection has not noticed.
                     bulk_mailbox.push_command(Command::ProbeLink(link));
-                    lock_requests(&dial_requests).set_connected(replica, true);
-                    sink(ReplicaEvent::ReplicaConnected(replica));
+                    lock_requests(&dial_requests).set_connected(peer, true);
+                    if groups.is_none() {
+                        sink(ReplicaEvent::ReplicaConnected(replica));
+                    }
                 }
                 LinkEvent::Disconnected(error) => {
-                    lock_requests(&dial_requests).set_connected(replica, false);
-                    sink(ReplicaEvent::ReplicaDisconnected(replica, error))
+                    lock_requests(&dial_requests).set_connected(peer, false);
+                    if groups.is_some() && error == ConnectionError::Closed {
+                        lock_requests(&dial_requests).expire_request(peer);
+                    }
+                    report_disconnection(error)
                 }
             }
         };
@@ -718,6 +777,7 @@ impl OwnerFactory<'_> {
             cluster_id,
             process: Some(process),
             groups: self.groups.clone(),
+            group_name: None,
             awaits_first_view: self.awaits_first_view.clone(),
             credentials,
             replica_keys: config.replica_keys.clone(),

@@ -15,18 +15,20 @@ use std::time::Duration;
 use quinn_proto::{ConnectionId, ConnectionIdGenerator};
 use socket2::SockRef;
 use vsrlog_format::quorum::MAX_REPLICA_COUNT;
-use vsrlog_format::types::ReplicaId;
+use vsrlog_format::route::NodeId;
 
 use crate::error::TransportError;
 use crate::profile::NetworkOptions;
 use crate::random::generate_bytes;
 use crate::socket::PacketSocket;
 
-/// The route of a dialing node is its id, plus this much for each event loop before that of the connection.
+/// The route of a dialing node is its class, plus this much for each event loop before that of the connection.
 const LOOP_ROUTE_COUNT: u8 = 16;
 pub(crate) const MAX_LOOP_COUNT: u8 = 4;
 pub(crate) const BULK_ROUTE: u8 = LOOP_ROUTE_COUNT - 1;
-const _: () = assert!(MAX_REPLICA_COUNT <= BULK_ROUTE as usize);
+/// Peers whose ids are equal modulo this are a *class*, and share the drivers of each event loop.
+pub(crate) const PEER_CLASS_COUNT: usize = BULK_ROUTE as usize;
+const _: () = assert!(MAX_REPLICA_COUNT <= PEER_CLASS_COUNT);
 const FIRST_CLIENT_ROUTE: u8 = MAX_LOOP_COUNT * LOOP_ROUTE_COUNT;
 const CLIENT_ROUTE_COUNT: u8 = u8::MAX - FIRST_CLIENT_ROUTE + 1;
 
@@ -35,36 +37,45 @@ const LONG_HEADER_FLAG: u8 = 0x80;
 const LONG_HEADER_ROUTE_OFFSET: usize = 6;
 const SHORT_HEADER_ROUTE_OFFSET: usize = 1;
 
-/// The accepting drivers of a node, in the order of their indexes: for each event loop one for each node with a
+/// The accepting drivers of a node, in the order of their indexes: for each event loop one for each class with a
 /// lower id, then one for bulk transfers, and those for clients.
 #[derive(Clone, Copy)]
 pub(crate) struct RoutingTable {
-    pub(crate) replica: ReplicaId,
+    pub(crate) own_id: NodeId,
     pub(crate) loop_count: u8,
     pub(crate) client_driver_count: u8,
 }
 
+pub(crate) fn get_peer_class(peer: NodeId) -> usize {
+    peer.to_index() % PEER_CLASS_COUNT
+}
+
 impl RoutingTable {
+    /// Returns the number of classes that dial this node.
+    pub(crate) fn count_lower_classes(self) -> u8 {
+        self.own_id.to_index().min(PEER_CLASS_COUNT) as u8
+    }
+
     /// Returns the route with which this node dials for the event loop at `loop_index`.
     pub(crate) fn get_dial_route(self, loop_index: usize) -> u8 {
-        loop_index as u8 * LOOP_ROUTE_COUNT + self.replica.0
+        loop_index as u8 * LOOP_ROUTE_COUNT + get_peer_class(self.own_id) as u8
     }
 
     /// Returns the index of the driver for the lower id `peer` in the event loop at `loop_index`.
-    pub(crate) fn get_peer_index(self, loop_index: usize, peer: ReplicaId) -> usize {
-        loop_index * self.replica.to_index() + peer.to_index()
+    pub(crate) fn get_peer_index(self, loop_index: usize, peer: NodeId) -> usize {
+        loop_index * usize::from(self.count_lower_classes()) + get_peer_class(peer)
     }
 
     pub(crate) fn get_bulk_index(self) -> usize {
-        usize::from(self.loop_count * self.replica.0)
+        usize::from(self.loop_count * self.count_lower_classes())
     }
 
     pub(crate) fn get_driver_index(self, route: u8) -> usize {
-        let (loop_index, peer) = (route / LOOP_ROUTE_COUNT, ReplicaId(route % LOOP_ROUTE_COUNT));
+        let (loop_index, class) = (route / LOOP_ROUTE_COUNT, route % LOOP_ROUTE_COUNT);
         match route {
             BULK_ROUTE => self.get_bulk_index(),
-            _ if loop_index < self.loop_count && peer < self.replica => {
-                self.get_peer_index(loop_index.into(), peer)
+            _ if loop_index < self.loop_count && class < self.count_lower_classes() => {
+                self.get_peer_index(loop_index.into(), NodeId(class.into()))
             }
             _ => self.get_bulk_index() + 1 + usize::from(route % self.client_driver_count),
         }
@@ -121,11 +132,11 @@ impl RoutingTable {
             (BPF_ST, 0, 0, 0),
             (BPF_JMP | BPF_JGE, self.loop_count * LOOP_ROUTE_COUNT, 8, 0),
             (BPF_ALU | BPF_MOD, LOOP_ROUTE_COUNT, 0, 0),
-            (BPF_JMP | BPF_JGE, self.replica.0, 6, 0),
+            (BPF_JMP | BPF_JGE, self.count_lower_classes(), 6, 0),
             (BPF_MISC | BPF_TAX, 0, 0, 0),
             load_route,
             (BPF_ALU | BPF_DIV, LOOP_ROUTE_COUNT, 0, 0),
-            (BPF_ALU | BPF_MUL, self.replica.0, 0, 0),
+            (BPF_ALU | BPF_MUL, self.count_lower_classes(), 0, 0),
             (BPF_ALU | BPF_ADD | BPF_X, 0, 0, 0),
             (BPF_RET | BPF_A, 0, 0, 0),
             load_route,

@@ -13,16 +13,16 @@ use std::{fs, thread};
 use clap::Parser;
 use futures_util::future::try_join_all;
 use rustix::process::{Resource, getrlimit, setrlimit};
-use vsrlog::node::{Node, create_deployment, format_group};
+use vsrlog::node::{Node, NodeId, create_deployment, format_group};
 use vsrlog::testing::find_free_address;
 use vsrlog::{
-    ClientOptions, Config, Connector, LogClient, OpNumber, PlainLog, ReplicaId, ReplicaLocation,
+    ClientOptions, Config, Connector, LogClient, OpNumber, PlainLog, ReplicaLocation,
     ReplicaOptions,
 };
 
 type Result<T = ()> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
-const NODE_IDS: [ReplicaId; 3] = [ReplicaId(0), ReplicaId(1), ReplicaId(2)];
+const NODE_IDS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 const START_THREAD_COUNT: usize = 8;
 /// A group's heartbeats are frequent for 24 s after its last request, and its ticks for as long again.
 const SETTLING_TIME: Duration = Duration::from_secs(55);
@@ -41,7 +41,7 @@ struct Arguments {
     #[arg(long, hide = true, requires = "node_id")]
     config: Option<PathBuf>,
     #[arg(long, hide = true)]
-    node_id: Option<u8>,
+    node_id: Option<u16>,
 }
 
 /// A node's process, which is killed when this is dropped.
@@ -62,7 +62,7 @@ fn main() -> Result {
     limit.current = limit.maximum;
     setrlimit(Resource::Nofile, limit)?;
     match arguments.config.as_ref().zip(arguments.node_id) {
-        Some((path, id)) => run_node(&Config::load(path)?, ReplicaId(id), arguments.group_count),
+        Some((path, id)) => run_node(&Config::load(path)?, NodeId(id), arguments.group_count),
         None => tokio::runtime::Builder::new_multi_thread()
             .worker_threads(8)
             .enable_all()
@@ -72,11 +72,12 @@ fn main() -> Result {
 }
 
 fn list_groups(config: &Config, group_count: usize) -> Result<Vec<Config>> {
-    (1..=group_count as u128).map(|id| Ok(config.to_group_config(id.into(), &NODE_IDS)?)).collect()
+    let create_route = |id: u128| config.create_route(id.into(), &format!("log-{id}"), &NODE_IDS);
+    (1..=group_count as u128).map(|id| Ok(config.to_group_config(&create_route(id)?)?)).collect()
 }
 
 /// Prints a line once all replicas have started, and runs until standard input is closed.
-fn run_node(config: &Config, id: ReplicaId, group_count: usize) -> Result {
+fn run_node(config: &Config, id: NodeId, group_count: usize) -> Result {
     let log_filter = tracing_subscriber::EnvFilter::from_default_env();
     tracing_subscriber::fmt().with_env_filter(log_filter).with_writer(std::io::stderr).init();
     let (node, groups) = (Node::start(config, id)?, list_groups(config, group_count)?);
@@ -100,11 +101,7 @@ fn run_node(config: &Config, id: ReplicaId, group_count: usize) -> Result {
     Ok(node.shutdown()?)
 }
 
-fn start_nodes(
-    config_path: &Path,
-    ids: &[ReplicaId],
-    group_count: usize,
-) -> Result<Vec<NodeProcess>> {
+fn start_nodes(config_path: &Path, ids: &[NodeId], group_count: usize) -> Result<Vec<NodeProcess>> {
     let mut nodes = Vec::new();
     for id in ids {
         let mut command = Command::new(std::env::current_exe()?);
@@ -124,7 +121,7 @@ fn start_nodes(
 async fn measure_nodes(&Arguments { group_count, call_count, .. }: &Arguments) -> Result {
     let (directory, runtime_directory) = (tempfile::tempdir()?, tempfile::tempdir_in("/dev/shm")?);
     let create_location =
-        |id: &ReplicaId| Ok(ReplicaLocation::new(find_free_address()?.to_string(), id.0));
+        |id: &NodeId| Ok(ReplicaLocation::new(find_free_address()?.to_string(), id.0 as u8));
     let mut config = create_deployment(
         directory.path(),
         &NODE_IDS.iter().map(create_location).collect::<Result<Vec<_>>>()?,
@@ -149,7 +146,7 @@ async fn measure_nodes(&Arguments { group_count, call_count, .. }: &Arguments) -
     tokio::time::sleep(SETTLING_TIME - MEASURING_TIME).await;
     let core_counts = measure_cores(&nodes, tokio::time::sleep(MEASURING_TIME)).await?.1;
     for ((NodeProcess(child), replica), core_count) in
-        nodes.iter().zip(&config.replicas).zip(core_counts)
+        nodes.iter().zip(&config.nodes).zip(core_counts)
     {
         let count_entries =
             |name| fs::read_dir(format!("/proc/{}/{name}", child.id())).map(Iterator::count);

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use vsrlog_format::quorum::InvalidMembership;
+use vsrlog_format::route::NodeId;
 use vsrlog_format::storage::DurableState;
 use vsrlog_format::types::{ClusterId, ReplicaId};
 use vsrlog_storage::{FileDisk, ReplicaIdentity, StorageError, format_directory};
@@ -129,8 +130,23 @@ pub(crate) fn create_files<E: From<CreateError>>(
     voter_count: usize,
     prepare: impl FnOnce(&mut Config) -> Result<(), E>,
 ) -> Result<Config, E> {
-    let (mut config, mut created) =
-        create_directories(cluster_id, directory, locations, voter_count)?;
+    let directory = &std::path::absolute(directory).map_err(create_io_error(directory))?;
+    let replicas = locations.iter().cloned().map(ReplicaConfig::from).collect();
+    let config = Config::new(cluster_id, replicas, directory);
+    if config.to_membership().map_err(CreateError::from)?.get_voter_count() < voter_count {
+        let message = format!("replicas: {}", InvalidMembership::VoterCount(voter_count));
+        return Err(CreateError::from(ConfigError::InvalidValue(message)).into());
+    }
+    create_configured_files(config, directory, prepare)
+}
+
+/// Creates the certificates, the data directories and the file of the valid `config` in the absolute `directory`.
+pub(crate) fn create_configured_files<E: From<CreateError>>(
+    mut config: Config,
+    directory: &Path,
+    prepare: impl FnOnce(&mut Config) -> Result<(), E>,
+) -> Result<Config, E> {
+    let mut created = create_directories(&config, directory)?;
     let reservation = reserve_config_space(directory)?;
     prepare(&mut config)?;
     drop(reservation);
@@ -152,39 +168,26 @@ fn reserve_config_space(directory: &Path) -> Result<std::fs::File, CreateError> 
     create_file().map_err(create_io_error(&path))
 }
 
-fn create_directories(
-    cluster_id: ClusterId,
-    directory: &Path,
-    locations: &[ReplicaLocation],
-    voter_count: usize,
-) -> Result<(Config, CreatedPaths), CreateError> {
-    let directory = std::path::absolute(directory).map_err(create_io_error(directory))?;
-    let replicas = locations.iter().cloned().map(ReplicaConfig::from).collect();
-    let config = Config::new(cluster_id, replicas, &directory);
-    let membership = config.to_membership()?;
-    if membership.get_voter_count() < voter_count {
-        let error = InvalidMembership::VoterCount(voter_count);
-        return Err(ConfigError::InvalidValue(format!("replicas: {error}")).into());
-    }
+fn create_directories(config: &Config, directory: &Path) -> Result<CreatedPaths, CreateError> {
     let config_path = directory.join(CONFIG_FILE_NAME);
     if config_path.symlink_metadata().is_ok() {
         return Err(CreateError::AlreadyExists(config_path));
     }
 
     let mut created = CreatedPaths::default();
-    created.create_missing_ancestors(&directory)?;
+    created.create_missing_ancestors(directory)?;
     let certificate_directory = directory.join(CERTIFICATE_DIRECTORY);
     created.create_directory(&certificate_directory)?;
-    write_certificates(&config, &certificate_directory)?;
-    if cluster_id == ClusterId::UNASSIGNED {
-        return Ok((config, created));
+    write_certificates(config, &certificate_directory)?;
+    if config.cluster_id == ClusterId::UNASSIGNED {
+        return Ok(created);
     }
     for (replica, replica_config) in config.iter_replica_ids().zip(&config.replicas) {
         let path = &replica_config.data_directory;
         created.create_directory(path)?;
-        format_initial_directory(&config, replica, path)?;
+        format_initial_directory(config, replica, path)?;
     }
-    Ok((config, created))
+    Ok(created)
 }
 
 /// Formats the empty directory `path` for the initial member `replica` of `config`.
@@ -214,6 +217,9 @@ fn write_certificates(config: &Config, directory: &Path) -> Result<(), CreateErr
         let mut issued = authority.issue_certificate(&Identity::Replica(replica))?;
         issued.certificate_pem += &format!("{}an initial member\n", Config::ORIGIN_COMMENT_PREFIX);
         issued.save(&replica_config.certificate, &replica_config.key)?;
+    }
+    for (id, node) in (0..=u16::MAX).map(NodeId).zip(&config.nodes) {
+        authority.issue_certificate(&Identity::Node(id))?.save(&node.certificate, &node.key)?;
     }
     sync_directory(directory)
 }

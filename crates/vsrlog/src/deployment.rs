@@ -4,11 +4,12 @@ use std::fs;
 use std::path::Path;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
-use vsrlog_format::types::{ClusterId, ReplicaId};
+use vsrlog_format::route::NodeId;
+use vsrlog_format::types::ClusterId;
 
-use crate::config::{Config, ConfigError, ReplicaLocation};
+use crate::config::{Config, ConfigError, ReplicaConfig, ReplicaLocation};
 use crate::create::{
-    CreateError, create_files, create_io_error, format_initial_directory, sync_directory,
+    CreateError, create_configured_files, create_io_error, format_initial_directory, sync_directory,
 };
 
 /// Like [`create_cluster`](crate::create_cluster), for nodes. It creates no data directories, and the configuration has
@@ -17,8 +18,18 @@ pub fn create_deployment(
     directory: impl AsRef<Path>,
     locations: &[ReplicaLocation],
 ) -> Result<Config, CreateError> {
-    create_files(ClusterId::UNASSIGNED, directory.as_ref(), locations, 1, |config| {
-        config.cluster_id = generate_group_id();
+    let directory = directory.as_ref();
+    let directory = std::path::absolute(directory).map_err(create_io_error(directory))?;
+    if locations.is_empty() {
+        return Err(
+            ConfigError::InvalidValue("a deployment needs at least one node".to_owned()).into()
+        );
+    }
+    let mut config = Config::new(generate_group_id(), Vec::new(), &directory);
+    config.nodes = locations.iter().cloned().map(ReplicaConfig::from).collect();
+    config.complete_paths(&directory);
+    config.validate()?;
+    create_configured_files(config, &directory, |config| {
         let Config { protocol, storage, .. } = config;
         (protocol.heartbeat_interval_ms, protocol.suspicion_timeout_ms) = (100, 1_500);
         protocol.lag_timeout_ms = 3_000;
@@ -40,18 +51,18 @@ pub fn generate_group_id() -> ClusterId {
 /// Call it only while creating the group, and once for each member: **never because the directory is missing.** A replica
 /// that started from a second initial directory would vote as if it had never acknowledged anything. A replacement
 /// starts without a directory, and copies the state from its peers.
-pub fn format_group(group_config: &Config, node: ReplicaId) -> Result<(), CreateError> {
+pub fn format_group(group_config: &Config, node: NodeId) -> Result<(), CreateError> {
     group_config.check_cluster_id()?;
-    if !group_config.to_membership()?.contains(node) {
-        return Err(
-            ConfigError::InvalidValue(format!("node {node} is no member of the group")).into()
-        );
+    let replica = group_config.get_replica_on_node(node)?;
+    let path = &group_config.replicas[replica.to_index()].data_directory;
+    if path.as_os_str().is_empty() {
+        let message = format!("the configuration of the deployment lacks nodes[{node}]");
+        return Err(ConfigError::InvalidValue(message).into());
     }
-    let path = &group_config.replicas[node.to_index()].data_directory;
     let parent = path.parent().unwrap_or(path);
     vsrlog_storage::create_directory(parent, 0o777).map_err(create_io_error(parent))?;
     let partial_path = path.with_extension(format!("partial-{:016x}", rand::random::<u64>()));
-    let result = format_initial_directory(group_config, node, &partial_path).and_then(|()| {
+    let result = format_initial_directory(group_config, replica, &partial_path).and_then(|()| {
         renameat_with(CWD, &partial_path, CWD, path, RenameFlags::NOREPLACE)
             .map_err(|error| create_io_error(path)(error.into()))
     });

@@ -10,6 +10,7 @@ use vsrlog_transport::{ClientSocketPool, ClientTransportConfig, Credentials};
 
 use super::driver::Driver;
 use super::process::OwnerProcess;
+use super::router::GroupLocator;
 use super::runtime::ClientRuntime;
 use super::{Client, ClientError, DriverOwner};
 use crate::clock::BootClock;
@@ -65,6 +66,32 @@ impl SharedMembership {
     }
 }
 
+/// What the connectors of a [`Router`](super::Router) share.
+#[derive(Clone)]
+pub(super) struct ClientResources {
+    options: ClientOptions,
+    credentials: Credentials,
+    socket_pool: ClientSocketPool,
+    process: OwnerProcess,
+    own_runtime: Arc<Mutex<Option<ClientRuntime>>>,
+}
+
+impl ClientResources {
+    pub(super) fn load(config: &Config, options: ClientOptions) -> Result<Self, ClientError> {
+        let Config { authority_certificate, client_certificate, client_key, .. } = config;
+        let credentials = Credentials::load(authority_certificate, client_certificate, client_key)
+            .map_err(|error| ClientError::Certificate(Arc::new(error)))?;
+        let socket_pool = ClientSocketPool::new(options.socket_count);
+        Ok(Self {
+            options,
+            credentials,
+            socket_pool,
+            process: OwnerProcess::default(),
+            own_runtime: Arc::default(),
+        })
+    }
+}
+
 /// Creates clients of one cluster. They have separate sessions and connections but share sockets and
 /// what they measure of the replicas, so a process can have thousands. Use a connector and its clones within one tokio runtime.
 #[derive(Clone)]
@@ -77,6 +104,8 @@ pub struct Connector {
     pub(super) topology: Topology,
     pub(super) clock: BootClock,
     pub(super) process: OwnerProcess,
+    /// Present for a group that was opened by its name.
+    pub(super) locator: Option<Arc<GroupLocator>>,
     max_request_bytes: usize,
     /// The thread of the clients that are connected outside a tokio runtime.
     own_runtime: Arc<Mutex<Option<ClientRuntime>>>,
@@ -87,26 +116,35 @@ impl Connector {
     /// fails if no address resolves within [`ClientOptions::connect_timeout`].
     pub fn new(config: &Config, options: ClientOptions) -> Result<Self, ClientError> {
         config.check_cluster_id()?;
+        config.to_membership()?;
+        Self::with_resources(config, ClientResources::load(config, options)?, None)
+    }
+
+    pub(super) fn with_resources(
+        config: &Config,
+        resources: ClientResources,
+        locator: Option<Arc<GroupLocator>>,
+    ) -> Result<Self, ClientError> {
+        let ClientResources { options, credentials, socket_pool, process, own_runtime } = resources;
         let membership = SharedMembership(Arc::new(Mutex::new(config.to_membership()?)));
-        let Config { authority_certificate, client_certificate, client_key, .. } = config;
-        let credentials = Credentials::load(authority_certificate, client_certificate, client_key)
-            .map_err(|error| ClientError::Certificate(Arc::new(error)))?;
         let peers = PeerAddresses::resolve_with_timeout(config, options.connect_timeout)?;
         let addresses = peers.list_addresses();
         let mut transport_config =
             ClientTransportConfig::new(config.cluster_id, addresses, credentials);
-        transport_config.has_host_names = peers.has_host_names();
+        // A group may move to a node with any kind of address.
+        transport_config.has_host_names = peers.has_host_names() || config.group_name.is_some();
         config.network.apply_to(&mut transport_config.network);
         Ok(Self {
             membership,
             peers,
             transport_config,
-            socket_pool: ClientSocketPool::new(options.socket_count),
+            socket_pool,
+            locator,
             max_request_bytes: config.protocol.max_request_bytes,
             topology: Topology::default(),
             clock: BootClock::new(),
-            own_runtime: Arc::default(),
-            process: OwnerProcess::default(),
+            own_runtime,
+            process,
             options,
         })
     }

@@ -4,6 +4,8 @@
 //! mutex, passes the event in, and hands the resulting messages to the transport. So no task stands
 //! between a caller and the connection, and the order of calls is the order of locking.
 
+mod route_follower;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -22,6 +24,7 @@ use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_format::types::{Instant, ReplicaId, ReplicaSet, StateMachineName};
 use vsrlog_transport::{ClientEvent, ClientTransport, ConnectionError};
 
+use self::route_follower::RouteState;
 use super::connector::SharedMembership;
 use super::local_link::LocalLink;
 use super::process::OwnerProcess;
@@ -74,6 +77,7 @@ struct State {
     /// By replica id.
     links: Vec<Link>,
     peers: PeerAddresses,
+    route: RouteState,
     /// The replicas that the transport dials, and what the core required when they were chosen.
     dialed: ReplicaSet,
     required: Option<Option<ReplicaSet>>,
@@ -137,6 +141,7 @@ impl Driver {
                 result_senders: BTreeMap::new(),
                 links: vec![Link::Untried; MAX_REPLICA_COUNT],
                 peers,
+                route: RouteState::default(),
                 dialed: ReplicaSet::default(),
                 required: None,
                 state_machine: None,
@@ -171,6 +176,9 @@ impl Driver {
             .map_err(|error| ClientError::Transport(Arc::new(error)))?;
         driver.update_state(|state, _| state.transport = Some(transport));
         tokio::spawn(TimerTask(Arc::clone(&driver)).run_until_closed());
+        if let Some(locator) = connector.locator.clone() {
+            tokio::spawn(Arc::clone(&driver).follow_route(locator));
+        }
         Ok(driver)
     }
 
@@ -303,6 +311,16 @@ impl Driver {
         {
             return error;
         }
+        if let (Some(name), CallError::Cancelled { execution }) =
+            (state.route.deleted_name.clone(), &error)
+        {
+            let error = ClientError::UnknownGroup { name };
+            return if *execution == Execution::NotExecuted {
+                error
+            } else {
+                error.into_unknown_outcome()
+            };
+        }
         match error {
             CallError::Timeout { execution: Execution::NotExecuted, .. } => {
                 state.find_incompatibility(kind).unwrap_or(error.into())
@@ -329,6 +347,9 @@ impl Driver {
             let now = self.clock.read_monotonic();
             let (error, is_any_incompatible, are_all_incompatible) = match &*self.lock_state() {
                 state if state.iter_peers().any(|id| state.is_connected(id)) => return Ok(()),
+                State { route: RouteState { deleted_name: Some(name), .. }, .. } => {
+                    return Err(ClientError::UnknownGroup { name: name.clone() });
+                }
                 state => (
                     state.iter_peers().find_map(|id| state.to_error(id)),
                     state.iter_peers().any(|id| state.is_incompatible(id)),
@@ -517,6 +538,7 @@ impl State {
 
     /// Makes the addresses follow the membership. Returns whether a lookup may yet change one.
     fn update_peers(&mut self, now: Instant) -> bool {
+        self.expire_route(now);
         let membership = self.core.get_membership();
         let is_settled = |replica: ReplicaId| {
             !self.dialed.contains(replica) || matches!(self.links[replica.to_index()], Link::Up)
@@ -544,6 +566,7 @@ impl State {
                 .map(|(id, addresses)| (id, addresses.to_vec()))
                 .collect();
             let replicas = required.unwrap_or_else(|| addresses.keys().copied().collect());
+            let replicas = replicas.iter().chain(self.peers.route_names.keys().copied()).collect();
             let previous = std::mem::replace(&mut self.dialed, replicas);
             for replica in ReplicaSet(previous.0 ^ replicas.0).iter() {
                 if replicas.contains(replica) {
@@ -563,7 +586,9 @@ impl State {
     /// An address that cannot be dialed leaves the replica disconnected.
     fn dial_replica(&mut self, now: Instant, replica: ReplicaId, addresses: &[SocketAddr]) {
         if let Some(transport) = &self.transport
-            && transport.set_replica_addresses(replica, addresses).is_err()
+            && transport
+                .set_member_addresses(replica, self.peers.find_node(replica), addresses)
+                .is_err()
         {
             transport.remove_replica(replica);
             self.set_network_link(now, replica, Link::Down);
@@ -583,9 +608,9 @@ impl State {
     /// may have a stale DNS record.
     fn is_incompatible(&self, replica: ReplicaId) -> bool {
         match self.links.get(replica.to_index()) {
-            Some(Link::Incompatible(ConnectionError::WrongReplica { .. })) => {
-                !self.peers.has_host_name(replica)
-            }
+            Some(Link::Incompatible(
+                ConnectionError::WrongReplica { .. } | ConnectionError::WrongNode { .. },
+            )) => !self.peers.has_host_name(replica),
             Some(Link::Incompatible(cause)) if cause.is_waiting_to_start() => false,
             link => matches!(link, Some(Link::Incompatible(_))),
         }
@@ -593,6 +618,9 @@ impl State {
 
     /// Returns an error if every replica that could answer the call is incompatible.
     fn find_incompatibility(&self, kind: CallKind) -> Option<ClientError> {
+        if let Some(name) = self.route.deleted_name.clone() {
+            return Some(ClientError::UnknownGroup { name });
+        }
         match kind {
             CallKind::Read(ReadTarget::Replica(replica))
             | CallKind::Poll(PollRequest { target: ReadTarget::Replica(replica), .. }) => {
@@ -627,6 +655,7 @@ impl State {
             Link::Untried => self.core.handle_released(now, replica),
             Link::Down | Link::Incompatible(_) => self.core.handle_disconnected(now, replica),
         }
+        self.route.deleted_name.take_if(|_| matches!(link, Link::Up));
         self.links[replica.to_index()] = link;
     }
 

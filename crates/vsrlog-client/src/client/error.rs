@@ -82,6 +82,9 @@ pub enum ClientError {
     /// The cluster runs the state machine `actual`, so the call was not sent.
     #[error("the cluster runs {actual}, and this client is for {expected}; the call had no effect")]
     WrongStateMachine { expected: StateMachineName, actual: StateMachineName },
+    /// The deployment has no group `name`, or the group that the client had opened under it is deleted.
+    #[error("the group {name:?} does not exist, or was deleted; the call had no effect")]
+    UnknownGroup { name: String },
     /// None of `addresses` accepted a connection within `timeout`.
     #[error(
         "no replica accepted a connection within {timeout:?}; tried UDP addresses {addresses:?}"

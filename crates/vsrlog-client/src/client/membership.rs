@@ -45,7 +45,8 @@ impl Client {
     }
 
     /// Adds a standby, which copies the state once it is started with an empty data directory.
-    /// Without an `address`, every replica and client must have one in its configuration.
+    /// Without an `address`, every replica and client must have one in its configuration. In a group of a deployment, it
+    /// is [`NODE@host:port`](vsrlog_format::route::RouteMember::to_member_address).
     pub async fn add_standby(
         &self,
         id: ReplicaId,
@@ -237,6 +238,8 @@ impl Client {
         self.repeat_command(|membership| {
             let (epoch, mut members) = (membership.get_epoch(), membership.get_members().to_vec());
             edit(&mut members).map_err(|replica| CallError::UnknownReplica { replica, epoch })?;
+            crate::config::check_member_nodes(&members)
+                .map_err(crate::ConfigError::InvalidValue)?;
             let is_changed = members != membership.get_members();
             let change = MembershipChange {
                 epoch,

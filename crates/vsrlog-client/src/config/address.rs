@@ -4,6 +4,8 @@ use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 
+use vsrlog_format::route::split_member_address;
+
 use super::ConfigError;
 
 /// An address in a form that can be compared without DNS.
@@ -17,6 +19,7 @@ impl Address {
     /// Returns, on failure, a phrase that follows the key and value in the error message.
     pub(super) fn parse(text: &str) -> Result<Self, &'static str> {
         const SYNTAX_ERROR: &str = "is not of the form host:port, 10.0.0.1:port or [::1]:port";
+        let (_, text) = split_member_address(text);
         let (host, port) = text.rsplit_once(':').ok_or(SYNTAX_ERROR)?;
         let port = port.parse().ok().filter(|&port: &u16| port != 0);
         let port = port.ok_or("does not end with a port from 1 to 65535")?;
@@ -45,7 +48,7 @@ pub(crate) fn check_address(address: &str) -> Result<(), ConfigError> {
 
 /// Returns at least one address. Loopback ones come last, and IPv4 before IPv6, whatever the resolver's order.
 pub(crate) fn resolve_addresses(key: &str, address: &str) -> Result<Vec<SocketAddr>, ConfigError> {
-    let result = address.to_socket_addrs().and_then(|addresses| {
+    let result = split_member_address(address).1.to_socket_addrs().and_then(|addresses| {
         let mut addresses = Vec::from_iter(addresses);
         addresses.sort_by_key(|address| (address.ip().is_loopback(), *address));
         addresses.dedup();

@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use vsrlog_format::types::ReplicaId;
 
 use super::address::{Address, resolve_addresses};
-use super::{Config, ConfigError};
+use super::{Config, ConfigError, ReplicaConfig};
 
 impl Config {
     /// Resolves the address that `replica` binds, given the known address of each replica. It may block on DNS.
@@ -18,18 +18,30 @@ impl Config {
         replica: ReplicaId,
         replica_addresses: &[Option<SocketAddr>],
     ) -> Result<SocketAddr, ConfigError> {
-        let entry = &self.replicas[replica.to_index()];
-        let (key, name) = match &entry.listen_address {
-            Some(name) => ("listen_address", name),
-            None => ("address", &entry.address),
-        };
-        let addresses = resolve_addresses(&format!("replicas[{replica}].{key}"), name)?;
         let peers: Vec<_> = (self.iter_replicas().filter(|&(id, _)| id != replica))
             .map(|(id, _)| replica_addresses.get(id.to_index()).copied().flatten())
             .collect();
-        let may_use_wildcard = entry.listen_address.is_none() && is_public_name(name);
+        self.replicas[replica.to_index()]
+            .resolve_listen_address(&format!("replicas[{replica}]"), &peers)
+    }
+}
+
+impl ReplicaConfig {
+    /// Resolves the address that the entry `entry_key` binds, given the known addresses of its `peers`.
+    #[doc(hidden)]
+    pub fn resolve_listen_address(
+        &self,
+        entry_key: &str,
+        peers: &[Option<SocketAddr>],
+    ) -> Result<SocketAddr, ConfigError> {
+        let (key, name) = match &self.listen_address {
+            Some(name) => ("listen_address", name),
+            None => ("address", &self.address),
+        };
+        let addresses = resolve_addresses(&format!("{entry_key}.{key}"), name)?;
+        let may_use_wildcard = self.listen_address.is_none() && is_public_name(name);
         let is_local = |ip| UdpSocket::bind((ip, 0)).is_ok();
-        Ok(select_address(&addresses, &peers, may_use_wildcard, is_local))
+        Ok(select_address(&addresses, peers, may_use_wildcard, is_local))
     }
 }
 

@@ -22,12 +22,15 @@ use serde::{Deserialize, Serialize};
 use vsrlog_core::ProtocolConfig;
 use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
 use vsrlog_format::quorum::{MAX_REPLICA_COUNT, MAX_VOTER_COUNT, Member, MemberRole, Membership};
+use vsrlog_format::route::split_member_address;
 use vsrlog_format::types::{ClusterId, Epoch, ReplicaId};
 use vsrlog_transport::CertificateError;
 
 use self::address::Address;
 pub(crate) use self::address::{check_address, resolve_addresses};
 pub use self::archive::ArchiveConfig;
+pub use self::group::GROUP_DIRECTORY;
+pub(crate) use self::group::check_member_nodes;
 pub use self::new_replica::ReplicaLocation;
 use self::removed_keys::delete_removed_keys;
 pub use self::syntax::parse_toml;
@@ -67,7 +70,14 @@ pub struct Config {
     #[serde(default, deserialize_with = "syntax::deserialize_path")]
     pub operator_key: PathBuf,
     /// The replicas that the cluster has or has had. The id of a replica is its index.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replicas: Vec<ReplicaConfig>,
+    /// The nodes of a deployment, which has them instead of `replicas`. The id of a node is its index.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub nodes: Vec<ReplicaConfig>,
+    /// The name of a group of a deployment, which decides whether a limited certificate is valid for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group_name: Option<String>,
     /// The protocol's limits and timers.
     #[serde(
         default,
@@ -219,6 +229,8 @@ impl Config {
             operator_certificate: PathBuf::new(),
             operator_key: PathBuf::new(),
             replicas,
+            nodes: Vec::new(),
+            group_name: None,
             protocol: ProtocolConfig::default(),
             storage: StorageConfig::default(),
             network: NetworkConfig::default(),
@@ -258,22 +270,40 @@ impl Config {
         let to_member = |(index, (id, replica)): (usize, (ReplicaId, &ReplicaConfig))| {
             let is_voter = index < MAX_VOTER_COUNT;
             let role = if is_voter { MemberRole::Voter } else { MemberRole::Standby };
-            Member { id, zone: replica.zone, role, address: None }
+            // The membership of a group is its route.
+            let address = split_member_address(&replica.address).0.map(|_| replica.address.clone());
+            Member { id, zone: replica.zone, role, address }
         };
+        if !self.nodes.is_empty() {
+            return Err(
+                "it describes a deployment, expected a cluster or one group of the deployment"
+                    .to_owned(),
+            );
+        }
         let members = self.iter_replicas().enumerate().map(to_member).collect();
         Membership::from_members(Epoch(0), members).map_err(|error| format!("replicas: {error}"))
     }
 
     fn check_values(&self) -> Result<(), String> {
-        if self.replicas.len() > MAX_REPLICA_COUNT {
-            let count = self.replicas.len();
-            return Err(format!("replicas has {count} entries, expected 1 to {MAX_REPLICA_COUNT}"));
+        let (table, entries) = match self.nodes.is_empty() {
+            true => ("replicas", &self.replicas),
+            false => ("nodes", &self.nodes),
+        };
+        let max_count = if self.nodes.is_empty() { MAX_REPLICA_COUNT } else { 1 << u16::BITS };
+        if entries.len() > max_count {
+            return Err(format!(
+                "{table} has {} entries, expected 1 to {max_count}",
+                entries.len()
+            ));
+        } else if self.nodes.is_empty() {
+            check_member_nodes(self.create_membership()?.get_members())?;
+        } else if !self.replicas.is_empty() {
+            return Err("it has both replicas and nodes, expected only one of them".to_owned());
         }
-        self.create_membership()?;
         let mut addresses = Vec::new();
-        for (index, replica) in self.iter_replicas() {
+        for (index, replica) in entries.iter().enumerate().filter(|(_, entry)| !entry.is_removed) {
             let describe = |key: &str, value: &str, reason: &str| {
-                format!("replicas[{index}].{key} = {value:?} {reason}")
+                format!("{table}[{index}].{key} = {value:?} {reason}")
             };
             let describe_address = |reason: &str| describe("address", &replica.address, reason);
             let address = Address::parse(&replica.address).map_err(describe_address)?;
@@ -281,7 +311,7 @@ impl Config {
                 return Err(describe_address("is a wildcard, which only listen_address may be"));
             }
             if let Some((other, _)) = addresses.iter().find(|(_, other)| *other == address) {
-                return Err(describe_address(&format!("is also the address of replicas[{other}]")));
+                return Err(describe_address(&format!("is also the address of {table}[{other}]")));
             }
             addresses.push((index, address));
             if let Some(value) = &replica.listen_address {
@@ -307,14 +337,21 @@ impl Config {
         ] {
             visit(path, format!("{CERTIFICATE_DIRECTORY}/{name}"));
         }
-        for (index, replica) in self.replicas.iter_mut().enumerate() {
-            visit(&mut replica.data_directory, format!("replica-{index}"));
-            visit(&mut replica.certificate, format!("{CERTIFICATE_DIRECTORY}/replica-{index}.pem"));
-            visit(&mut replica.key, format!("{CERTIFICATE_DIRECTORY}/replica-{index}.key"));
+        for (kind, entries) in [("replica", &mut self.replicas), ("node", &mut self.nodes)] {
+            for (index, entry) in entries.iter_mut().enumerate() {
+                visit(&mut entry.data_directory, format!("{kind}-{index}"));
+                visit(
+                    &mut entry.certificate,
+                    format!("{CERTIFICATE_DIRECTORY}/{kind}-{index}.pem"),
+                );
+                visit(&mut entry.key, format!("{CERTIFICATE_DIRECTORY}/{kind}-{index}.key"));
+            }
         }
     }
 
-    fn complete_paths(&mut self, directory: &Path) {
+    /// Replaces each omitted path by its default, and makes each relative one start at `directory`.
+    #[doc(hidden)]
+    pub fn complete_paths(&mut self, directory: &Path) {
         self.visit_paths(|path, default| {
             let is_omitted = path.as_os_str().is_empty();
             *path = if is_omitted { directory.join(default) } else { directory.join(&*path) };

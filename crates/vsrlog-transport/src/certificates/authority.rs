@@ -8,12 +8,13 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SubjectPublicKeyInfo,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SanType, SubjectPublicKeyInfo,
 };
 use rustls::pki_types::{CertificateDer, UnixTime};
+use vsrlog_format::route::check_group_name;
 use vsrlog_format::types::Checksum;
 
-use super::pem_file::WARNING_PERIOD;
+use super::pem_file::{GROUP_PREFIX_URI, WARNING_PERIOD};
 use super::validation::CredentialFiles;
 use super::{ANY_REPLICA_NAME, Certificate, CertificateError, Credentials, Identity, PemFile};
 use crate::random::generate_bytes;
@@ -131,18 +132,34 @@ impl CertificateAuthority {
         &self,
         identity: &Identity,
     ) -> Result<IssuedCertificate, CertificateError> {
+        self.issue_limited_certificate(identity, &[])
+    }
+
+    /// Like [`Self::issue_certificate`]. Unless `group_prefixes` is empty, the certificate is valid only for the groups
+    /// of a deployment whose names start with one of them, and for reading its catalog.
+    pub fn issue_limited_certificate(
+        &self,
+        identity: &Identity,
+        group_prefixes: &[String],
+    ) -> Result<IssuedCertificate, CertificateError> {
+        group_prefixes.iter().try_for_each(|prefix| check_group_name(prefix))?;
         let key = generate_key()?;
-        let certificate_pem = self.sign_public_key(identity, &key)?;
+        let certificate_pem = self.sign_public_key(identity, group_prefixes, &key)?;
         Ok(IssuedCertificate { certificate_pem, private_key_pem: key.serialize_pem() })
     }
 
     /// Returns, as PEM, a new certificate for the identity and the key of the one in `path`. Its owner
     /// keeps its private key, so only one public file has to be replaced.
     pub fn renew_certificate(&self, path: impl AsRef<Path>) -> Result<String, CertificateError> {
-        let Certificate { identity, public_key, .. } = Certificate::load_all(&path)?.remove(0);
+        let Certificate { identity, group_prefixes, public_key, .. } =
+            Certificate::load_all(&path)?.remove(0);
         let identity =
             identity.ok_or_else(|| CertificateError::NoIdentity(path.as_ref().into()))?;
-        self.sign_public_key(&identity, &SubjectPublicKeyInfo::from_der(&public_key)?)
+        self.sign_public_key(
+            &identity,
+            &group_prefixes,
+            &SubjectPublicKeyInfo::from_der(&public_key)?,
+        )
     }
 
     /// Generates credentials for `identity` without writing files.
@@ -157,6 +174,7 @@ impl CertificateAuthority {
     fn sign_public_key(
         &self,
         identity: &Identity,
+        group_prefixes: &[String],
         public_key: &impl PublicKeyData,
     ) -> Result<String, CertificateError> {
         if !identity.is_valid() {
@@ -164,11 +182,18 @@ impl CertificateAuthority {
         }
         let mut names = vec![identity.to_dns_name()];
         let mut purposes = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        if let Identity::Replica(_) = identity {
+        if identity.find_peer_id().is_some() {
+            if !group_prefixes.is_empty() {
+                return Err(CertificateError::LimitedServer(identity.clone()));
+            }
             names.push(ANY_REPLICA_NAME.into());
             purposes.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
         let mut parameters = CertificateParams::new(names)?;
+        for prefix in group_prefixes {
+            let uri = format!("{GROUP_PREFIX_URI}{prefix}").try_into()?;
+            parameters.subject_alt_names.push(SanType::URI(uri));
+        }
         parameters.distinguished_name.push(DnType::CommonName, identity.to_string());
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = purposes;

@@ -5,6 +5,7 @@ use std::fmt;
 use aws_lc_rs::digest::{SHA256, digest};
 use rustls::pki_types::CertificateDer;
 use vsrlog_format::quorum::MAX_REPLICA_COUNT;
+use vsrlog_format::route::NodeId;
 use vsrlog_format::types::{ClientIdentity, ReplicaId};
 
 const DOMAIN_SUFFIX: &str = ".vsrlog.internal";
@@ -24,6 +25,8 @@ pub enum Identity {
     Operator(String),
     /// A client that may only read. The name is restricted like a client's.
     Reader(String),
+    /// A node of a deployment. It may also connect to any group as an operator.
+    Node(NodeId),
 }
 
 impl Identity {
@@ -35,7 +38,27 @@ impl Identity {
         }
         let hash = digest(&SHA256, self.to_dns_name().as_bytes());
         let prefix = *hash.as_ref().first_chunk().expect("SHA-256 yields 32 bytes");
-        ClientIdentity::new(u128::from_le_bytes(prefix), matches!(self, Self::Operator(_)))
+        ClientIdentity::new(
+            u128::from_le_bytes(prefix),
+            matches!(self, Self::Operator(_) | Self::Node(_)),
+        )
+    }
+
+    /// Returns the id of a replica or a node among its peers. A replica outside a deployment is a node by itself.
+    pub(crate) fn find_peer_id(&self) -> Option<NodeId> {
+        match *self {
+            Self::Replica(replica) => Some(to_peer_id(replica)),
+            Self::Node(node) => Some(node),
+            Self::Client(_) | Self::Operator(_) | Self::Reader(_) => None,
+        }
+    }
+
+    /// Returns the identity that the peer `id` of this replica or node has.
+    pub(crate) fn to_peer_identity(&self, id: NodeId) -> Self {
+        match self {
+            Self::Node(_) => Self::Node(id),
+            _ => Self::Replica(ReplicaId(id.0 as u8)),
+        }
     }
 
     pub(crate) fn from_certificate(certificate: &CertificateDer<'_>) -> Option<Self> {
@@ -49,12 +72,14 @@ impl Identity {
             Self::Client(name) => format!("{name}.client{DOMAIN_SUFFIX}"),
             Self::Operator(name) => format!("{name}.operator{DOMAIN_SUFFIX}"),
             Self::Reader(name) => format!("{name}.reader{DOMAIN_SUFFIX}"),
+            Self::Node(node) => format!("{node}.node{DOMAIN_SUFFIX}"),
         }
     }
 
     pub(super) fn is_valid(&self) -> bool {
         match self {
             Self::Replica(replica) => replica.to_index() < MAX_REPLICA_COUNT,
+            Self::Node(_) => true,
             Self::Client(name) | Self::Operator(name) | Self::Reader(name) => {
                 (1..=63).contains(&name.len())
                     && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
@@ -66,6 +91,7 @@ impl Identity {
     fn from_dns_name(dns_name: &str) -> Option<Self> {
         let identity = match dns_name.strip_suffix(DOMAIN_SUFFIX)?.split_once('.')? {
             (id, "replica") => Self::Replica(ReplicaId(id.parse().ok()?)),
+            (id, "node") => Self::Node(NodeId(id.parse().ok()?)),
             (name, "client") => Self::Client(name.into()),
             (name, "operator") => Self::Operator(name.into()),
             (name, "reader") => Self::Reader(name.into()),
@@ -75,6 +101,11 @@ impl Identity {
     }
 }
 
+/// Returns the id under which the transport knows a replica outside a deployment.
+pub(crate) fn to_peer_id(replica: ReplicaId) -> NodeId {
+    NodeId(replica.0.into())
+}
+
 impl fmt::Display for Identity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -82,6 +113,7 @@ impl fmt::Display for Identity {
             Self::Client(name) => write!(formatter, "client {name:?}"),
             Self::Operator(name) => write!(formatter, "operator {name:?}"),
             Self::Reader(name) => write!(formatter, "reader {name:?}"),
+            Self::Node(node) => write!(formatter, "node {node}"),
         }
     }
 }

@@ -18,8 +18,8 @@ use std::time::SystemTime;
 
 pub use authority::{CertificateAuthority, IssuedCertificate};
 pub use credentials::Credentials;
-pub(crate) use identity::ANY_REPLICA_NAME;
 pub use identity::Identity;
+pub(crate) use identity::{ANY_REPLICA_NAME, to_peer_id};
 pub use pem_file::Certificate;
 pub(crate) use pem_file::KeyFingerprint;
 use pem_file::PemFile;
@@ -63,6 +63,10 @@ pub enum CertificateError {
         limit = vsrlog_format::quorum::MAX_REPLICA_COUNT
     )]
     InvalidIdentity(Identity),
+    #[error("a prefix of group names must itself be a valid name: {0}")]
+    InvalidGroupPrefix(#[from] vsrlog_format::route::InvalidGroupName),
+    #[error("{0} cannot be limited to prefixes of group names")]
+    LimitedServer(Identity),
     #[error(
         "the authority \"{subject}\" would not accept the certificate that vsrlog signs for it ({reason}), \
          as when its subject repeats an attribute type; sign with the authority's own tools"

@@ -10,12 +10,15 @@ use std::{fs, io};
 use aws_lc_rs::digest::{SHA256, digest};
 use rustls::pki_types::pem::{Error as PemError, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use x509_parser::extensions::GeneralName;
 use x509_parser::time::ASN1Time;
 
 use super::{CertificateError, Identity};
 
 /// How long before the expiry of a long-lived certificate the warnings start.
 pub(super) const WARNING_PERIOD: Duration = Duration::from_secs(90 * 86_400);
+/// A subject alternative name with this start and then a prefix limits a certificate to groups with such names.
+pub(super) const GROUP_PREFIX_URI: &str = "vsrlog:group-prefix:";
 const CERTIFICATE_TAG: &str = "CERTIFICATE";
 const BEGIN_MARKER: &str = "-----BEGIN";
 
@@ -108,6 +111,8 @@ pub struct Certificate {
     pub issuer: String,
     /// The replica, client or operator that it names; `None` for an authority.
     pub identity: Option<Identity>,
+    /// Unless this is empty, it is valid only for the groups whose names start with one of these.
+    pub group_prefixes: Vec<String>,
     /// The end of its validity.
     pub expiry_time: SystemTime,
     /// When it is due for renewal: 90 days before its expiry, or a quarter of a shorter lifetime.
@@ -147,7 +152,14 @@ impl Certificate {
         let to_system_time = |time: ASN1Time| SystemTime::from(time.to_datetime());
         let expiry_time = to_system_time(fields.validity.not_after);
         let lifetime = expiry_time.duration_since(to_system_time(fields.validity.not_before));
+        let names = fields.subject_alternative_name().map_err(|error| error.to_string())?;
+        let names = names.iter().flat_map(|extension| &extension.value.general_names);
+        let group_prefixes = names.filter_map(|name| match name {
+            GeneralName::URI(uri) => uri.strip_prefix(GROUP_PREFIX_URI).map(str::to_owned),
+            _ => None,
+        });
         Ok(Self {
+            group_prefixes: group_prefixes.collect(),
             subject: fields.subject.to_string(),
             issuer: fields.issuer.to_string(),
             identity: Identity::from_certificate(&der),

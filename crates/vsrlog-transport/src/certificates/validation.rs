@@ -86,7 +86,7 @@ impl CredentialFiles {
             let (authority, reason) = (authority.path.clone(), error.to_string());
             CertificateError::WrongAuthority { certificate: path(), authority, reason }
         })?;
-        if let Identity::Replica(_) = identity {
+        if identity.find_peer_id().is_some() {
             let name = ServerName::try_from(ANY_REPLICA_NAME).expect("the name is a DNS name");
             server_verifier.verify_server_cert(leaf, intermediates, &name, &[], now).map_err(
                 |error| CertificateError::NotServer {

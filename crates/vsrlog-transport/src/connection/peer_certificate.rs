@@ -13,6 +13,7 @@ use crate::revocation::ReplicaKeys;
 
 pub(crate) struct PeerCertificate {
     pub(crate) identity: Identity,
+    group_prefixes: Vec<String>,
     /// It is monotonic, so a step of the wall clock ends no connection.
     pub(super) expiry_deadline: Option<Instant>,
     chain: Vec<CertificateDer<'static>>,
@@ -39,11 +40,29 @@ impl PeerCertificate {
             key_fingerprint: certificate.compute_key_fingerprint(),
             key_generation: None,
             identity: certificate.identity?,
+            group_prefixes: certificate.group_prefixes,
             expiry_deadline: Instant::now().checked_add(validity),
             chain,
             handshake_time: UnixTime::now(),
             authority_generation,
         })
+    }
+
+    /// Returns the role of the peer in the group `group_name`, which is `None` outside a deployment.
+    pub(super) fn authorize_group(
+        &self,
+        group_name: Option<&str>,
+    ) -> Result<Identity, ConnectionError> {
+        let mut prefixes = self.group_prefixes.iter();
+        match group_name {
+            _ if self.group_prefixes.is_empty() => Ok(self.identity.clone()),
+            // The catalog has the routes of the permitted groups.
+            Some("") => Ok(Identity::Reader("limited".to_owned())),
+            Some(name) if prefixes.any(|prefix| name.starts_with(prefix)) => {
+                Ok(self.identity.clone())
+            }
+            _ => Err(ConnectionError::GroupNotPermitted),
+        }
     }
 
     /// Fails if the peer is a removed replica.

@@ -10,7 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
-use vsrlog_format::types::{ClusterId, ReplicaId};
+use vsrlog_format::route::NodeId;
+use vsrlog_format::types::ClusterId;
 use vsrlog_transport::NodeTransport;
 
 use super::protocol_host::Event;
@@ -32,7 +33,7 @@ pub(super) type GroupList = Arc<Mutex<BTreeMap<ClusterId, Weak<ProtocolRunner>>>
 
 /// A group holds it until it has a primary on another node than `failed_node`.
 pub(super) struct ElectionPermit {
-    pub(super) failed_node: ReplicaId,
+    pub(super) failed_node: NodeId,
     _token: Arc<()>,
 }
 
@@ -90,7 +91,7 @@ impl PeerMonitor {
 /// The groups that have yet to learn of a failure, and the elections that are running.
 #[derive(Default)]
 struct ElectionQueue {
-    waiting: BTreeSet<(ClusterId, ReplicaId)>,
+    waiting: BTreeSet<(ClusterId, NodeId)>,
     running: Vec<(Weak<()>, Instant)>,
 }
 
@@ -110,11 +111,12 @@ impl ElectionQueue {
 pub(super) struct FailureDetector {
     transport: Arc<NodeTransport>,
     groups: GroupList,
-    peers: Vec<(ReplicaId, PeerMonitor)>,
+    peers: BTreeMap<NodeId, PeerMonitor>,
+    max_timeout: Duration,
     elections: ElectionQueue,
     probe_time: Instant,
     /// An event loop must not log, so another task logs the nodes that this receives.
-    failure_log: crossbeam_channel::Sender<ReplicaId>,
+    failure_log: crossbeam_channel::Sender<NodeId>,
 }
 
 impl FailureDetector {
@@ -122,15 +124,14 @@ impl FailureDetector {
     pub(super) fn new(
         transport: Arc<NodeTransport>,
         groups: GroupList,
-        peers: impl Iterator<Item = ReplicaId>,
         max_timeout: Duration,
-        failure_log: crossbeam_channel::Sender<ReplicaId>,
+        failure_log: crossbeam_channel::Sender<NodeId>,
     ) -> Self {
-        let peers = peers.map(|peer| (peer, PeerMonitor::new(max_timeout))).collect();
         Self {
             transport,
             groups,
-            peers,
+            peers: BTreeMap::new(),
+            max_timeout,
             elections: ElectionQueue::default(),
             probe_time: Instant::now(),
             failure_log,
@@ -144,6 +145,9 @@ impl LoopTask for FailureDetector {
             (self.groups.lock().unwrap_or_else(PoisonError::into_inner), Instant::now());
         if now >= self.probe_time {
             self.probe_time = now + PROBE_INTERVAL;
+            for peer in self.transport.list_connected_peers() {
+                self.peers.entry(peer).or_insert_with(|| PeerMonitor::new(self.max_timeout));
+            }
             for (peer, monitor) in &mut self.peers {
                 if monitor.record_probe(self.transport.probe_peer(*peer)) {
                     self.elections.waiting.extend(groups.keys().map(|&group_id| (group_id, *peer)));
@@ -208,7 +212,7 @@ mod tests {
     #[test]
     fn elections_start_in_the_order_of_the_ids_as_others_end_or_time_out() {
         let (mut queue, now) = (ElectionQueue::default(), Instant::now());
-        queue.waiting.extend((0..=u8::MAX).rev().map(|byte| (ClusterId([byte; 16]), ReplicaId(0))));
+        queue.waiting.extend((0..=u8::MAX).rev().map(|byte| (ClusterId([byte; 16]), NodeId(0))));
         let mut start_elections =
             |now| Vec::from_iter(std::iter::from_fn(|| queue.start_election(now)));
         let mut elections = start_elections(now);

@@ -90,7 +90,8 @@ impl Lifecycle {
     /// Stops the replica if `event` shows that this process should not have been started.
     pub(super) fn check_link_event(&self, event: &ReplicaEvent) {
         match event {
-            ReplicaEvent::ReplicaDisconnected(_, ConnectionError::DuplicateReplica) => {
+            ReplicaEvent::ReplicaDisconnected(_, ConnectionError::DuplicateReplica)
+            | ReplicaEvent::NodeDisconnected(_, ConnectionError::DuplicateReplica) => {
                 self.record_error(ReplicaError::Duplicate { replica: self.replica });
             }
             ReplicaEvent::ReplicaDisconnected(

@@ -64,6 +64,9 @@ pub(super) fn log_link_event(id: ReplicaId, event: &ReplicaEvent) {
         ReplicaEvent::ReplicaDisconnected(peer, cause) if cause.is_permanent() => {
             tracing::warn!(replica = id.0, peer = peer.0, "cannot connect: {cause}");
         }
+        ReplicaEvent::NodeDisconnected(peer, cause) if cause.is_permanent() => {
+            tracing::warn!(peer = peer.0, "cannot connect to a node: {cause}");
+        }
         ReplicaEvent::ReplicaRefused(address, cause) => {
             tracing::warn!(replica = id.0, %address, "refused a replica's connection: {cause}");
         }

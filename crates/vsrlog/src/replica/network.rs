@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use vsrlog_format::types::{ReplicaId, StateMachineName};
 use vsrlog_transport::{
     BootSecret, Credentials, NodeTransport, PeerLoop, ReplicaEvent, ReplicaTransport,
     ReplicaTransportConfig, TransportError, Waker,
@@ -10,6 +9,7 @@ use vsrlog_transport::{
 
 use super::key_file::KeyFile;
 use super::lifecycle::Lifecycle;
+use super::member_nodes::MemberNodes;
 use super::memory_plan::MemoryPlan;
 use super::peer_thread::{PeerView, follow_membership};
 use super::protocol_host::Event;
@@ -18,7 +18,7 @@ use super::removal_notifications::RemovalNotifications;
 use super::start::StartContext;
 use super::task_group::{TaskGroup, TaskToken};
 use super::{ReplicaError, monitor};
-use crate::config::Config;
+use crate::config::{Config, ReplicaConfig};
 use crate::peer_addresses::PeerAddresses;
 use crate::runtime::{EventLoop, NodeThreads, Role, Tenancy};
 
@@ -26,6 +26,7 @@ use crate::runtime::{EventLoop, NodeThreads, Role, Tenancy};
 pub(super) struct Attachment {
     pub(super) threads: Arc<NodeThreads>,
     pub(super) transport: Arc<ReplicaTransport>,
+    pub(super) member_nodes: Option<MemberNodes>,
     pub(super) protocol: Arc<ProtocolRunner>,
     pub(super) event_queues: EventQueues,
     pub(super) node: NodeOwnership,
@@ -39,13 +40,13 @@ pub(super) enum NodeOwnership {
     Shared(TaskToken),
 }
 
-/// A bound port whose event loops do not run yet.
+/// The bound port of a sole replica, whose event loops do not run yet.
 pub(super) struct Network {
     pub(super) transport: Arc<NodeTransport>,
     pub(super) loops: Vec<(EventLoop, PeerLoop)>,
     pub(super) peers: PeerAddresses,
-    /// What a watchdog reveals after a crash. It stands for one replica's boot, so a node with many has none.
-    pub(super) boot_secret: Option<BootSecret>,
+    /// What a watchdog reveals after a crash.
+    pub(super) boot_secret: BootSecret,
 }
 
 impl Attachment {
@@ -59,13 +60,19 @@ impl Attachment {
         let event_loop = EventLoop::new(waker.clone());
         let (protocol, event_queues) = ProtocolRunner::new(lifecycle, event_loop.create_waker());
         let peers = PeerAddresses::resolve_configured(config, Some(replica))?;
-        let mut transport_config = create_transport_config(
-            config,
+        let addresses = peers.list_addresses();
+        let credentials = load_credentials(config, context.get_replica_config())?;
+        let listen_address = config.resolve_listen_address(replica, &addresses)?;
+        let mut transport_config = ReplicaTransportConfig::new(
+            config.cluster_id,
             replica,
-            &context.memory_plan,
-            context.state_machine_name,
-            &peers,
-        )?;
+            listen_address,
+            addresses,
+            credentials,
+        );
+        configure_transport(&mut transport_config, config, &context.memory_plan);
+        transport_config.has_host_names = peers.has_host_names();
+        transport_config.state_machine = context.state_machine_name;
         transport_config.replica_keys = Arc::clone(&key_file.keys);
         let (sink_lifecycle, sink_protocol) = (Arc::clone(lifecycle), Arc::clone(&protocol));
         let (transport, peer_loop) =
@@ -77,11 +84,12 @@ impl Attachment {
             transport: Arc::clone(transport.get_node()),
             loops: vec![(event_loop, peer_loop)],
             peers,
-            boot_secret: Some(context.boot_secret),
+            boot_secret: context.boot_secret,
         };
         Ok(Self {
             threads: NodeThreads::start(replica, Tenancy::SingleGroup)?,
             transport: Arc::new(transport),
+            member_nodes: None,
             protocol,
             event_queues,
             node: NodeOwnership::Exclusive(Box::new(network)),
@@ -106,16 +114,24 @@ impl Network {
                 .await;
             Ok(())
         });
-        let start_loop = |(event_loop, peer_loop): (EventLoop, PeerLoop)| {
-            let (lifecycle, name) =
-                (Arc::clone(lifecycle), format!("vsr{}-protocol", lifecycle.replica));
-            event_loop.spawn_thread(name.clone(), peer_loop, move |message| {
-                lifecycle.record_error(ReplicaError::ThreadPanic { thread: name, message });
-            })?;
-            Ok(event_loop)
-        };
-        loops.into_iter().map(start_loop).collect()
+        start_event_loops(loops, lifecycle)
     }
+}
+
+/// Starts a thread for each of `loops`. Its panic stops `lifecycle`.
+pub(super) fn start_event_loops(
+    loops: impl IntoIterator<Item = (EventLoop, PeerLoop)>,
+    lifecycle: &Arc<Lifecycle>,
+) -> Result<Vec<EventLoop>, ReplicaError> {
+    let start_loop = |(event_loop, peer_loop): (EventLoop, PeerLoop)| {
+        let (lifecycle, name) =
+            (Arc::clone(lifecycle), format!("vsr{}-protocol", lifecycle.replica));
+        event_loop.spawn_thread(name.clone(), peer_loop, move |message| {
+            lifecycle.record_error(ReplicaError::ThreadPanic { thread: name, message });
+        })?;
+        Ok(event_loop)
+    };
+    loops.into_iter().map(start_loop).collect()
 }
 
 /// Logs `event` if it is about a connection between nodes, and stops `lifecycle` if the node cannot continue.
@@ -130,34 +146,24 @@ pub(super) fn handle_node_event(lifecycle: &Lifecycle, event: &ReplicaEvent) {
     monitor::log_link_event(lifecycle.replica, event);
 }
 
-pub(super) fn create_transport_config(
+pub(super) fn load_credentials(
     config: &Config,
-    replica: ReplicaId,
+    entry: &ReplicaConfig,
+) -> Result<Credentials, ReplicaError> {
+    Credentials::load(&config.authority_certificate, &entry.certificate, &entry.key)
+        .map_err(|error| ReplicaError::Certificate(Arc::new(error)))
+}
+
+pub(super) fn configure_transport(
+    transport_config: &mut ReplicaTransportConfig,
+    config: &Config,
     memory_plan: &MemoryPlan,
-    state_machine: StateMachineName,
-    peers: &PeerAddresses,
-) -> Result<ReplicaTransportConfig, ReplicaError> {
-    let paths = &config.replicas[replica.to_index()];
-    let credentials =
-        Credentials::load(&config.authority_certificate, &paths.certificate, &paths.key)
-            .map_err(|error| ReplicaError::Certificate(Arc::new(error)))?;
-    let addresses = peers.list_addresses();
-    let listen_address = config.resolve_listen_address(replica, &addresses)?;
-    let mut transport_config = ReplicaTransportConfig::new(
-        config.cluster_id,
-        replica,
-        listen_address,
-        addresses,
-        credentials,
-    );
+) {
     config.network.apply_to(&mut transport_config.network);
     transport_config.network.client_buffer_size = memory_plan.client_buffer_bytes;
-    transport_config.has_host_names = peers.has_host_names();
-    transport_config.state_machine = state_machine;
     if let Some(count) = config.network.client_thread_count {
         transport_config.client_thread_count = count;
     }
-    Ok(transport_config)
 }
 
 impl From<TransportError> for ReplicaError {

@@ -5,25 +5,31 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use vsrlog_executor::state_machine::StateMachine;
+use vsrlog_format::route::NodeId;
 use vsrlog_format::types::{ReplicaId, StateMachineName};
 use vsrlog_storage::FileDisk;
-use vsrlog_transport::{Counters, NodeTransport, ReplicaTransport, TransportStatistics, Waker};
+use vsrlog_transport::{
+    Counters, NodeTransport, PeerLoop, ReplicaTransport, ReplicaTransportConfig,
+    TransportStatistics, Waker,
+};
 
 use super::failure_detector::{FailureDetector, GroupList};
 use super::lifecycle::Lifecycle;
+use super::member_nodes::MemberNodes;
 use super::memory_plan::{MemoryPlan, find_memory_limit, release_memory_near_limit};
 use super::network::{
-    Attachment, Network, NodeOwnership, create_transport_config, handle_node_event,
+    Attachment, NodeOwnership, configure_transport, handle_node_event, load_credentials,
+    start_event_loops,
 };
-use super::peer_thread::PeerView;
+use super::node_peers::NodePeers;
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
 use super::record_file::remove_obsolete_files;
-use super::start::{StartContext, check_config};
+use super::start::StartContext;
 use super::task_group::{TaskGroup, TaskToken};
 use super::{Replica, ReplicaError, ReplicaOptions, directory};
 use crate::config::{Config, ConfigError};
-use crate::peer_addresses::PeerAddresses;
+use crate::peer_addresses::Resolver;
 use crate::runtime::{EventLoop, NodeThreads, Role, Tenancy};
 
 /// It is part of the wire format, because each loop has a connection to its counterpart on every other node.
@@ -32,6 +38,8 @@ const EVENT_LOOP_COUNT: usize = 4;
 const PROGRAM_NAME: &str = "vsrlog-node";
 /// Holds one heartbeat of each of about 1,000 groups of an event loop.
 const HEARTBEAT_BUFFER_BYTES: usize = 512 << 10;
+/// Further failures of nodes within one poll of the monitor are not logged.
+const MAX_LOGGED_FAILURE_COUNT: usize = 64;
 const MONITOR_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A process's share of a deployment: one port, one certificate, and the threads and connections on which it runs
@@ -41,7 +49,9 @@ const MONITOR_INTERVAL: Duration = Duration::from_millis(50);
 /// all of its replicas, as dropping each would.
 pub struct Node {
     lifecycle: Arc<Lifecycle>,
+    id: NodeId,
     config: Config,
+    peers: NodePeers,
     threads: Arc<NodeThreads>,
     /// Absent once the node stops.
     state: Arc<Mutex<Option<RunningNode>>>,
@@ -61,30 +71,34 @@ struct RunningNode {
 impl Node {
     /// Locks the directory of the node `id` in the deployment `config`, binds its port, and starts its threads. It runs
     /// no group yet. It blocks, and needs no async runtime.
-    pub fn start(config: &Config, id: ReplicaId) -> Result<Self, ReplicaError> {
-        let directory = &check_config(config, id)?.data_directory;
-        let lifecycle = Arc::new(Lifecycle::new(id, directory.clone()));
+    pub fn start(config: &Config, id: NodeId) -> Result<Self, ReplicaError> {
+        config.validate()?;
+        config.check_cluster_id()?;
+        let directory = &config.get_node(id)?.data_directory;
+        // The names of the threads have the low byte of the id.
+        let thread_id = ReplicaId(id.0 as u8);
+        let mut lifecycle = Lifecycle::new(thread_id, directory.clone());
+        lifecycle.span = tracing::error_span!("node", id = id.0);
+        let lifecycle = Arc::new(lifecycle);
         let directory_lock =
             FileDisk::open(directory).map_err(|cause| lifecycle.convert_storage_error(cause))?;
         // Each replica logs why the directory is unusable.
         let _ = remove_obsolete_files(&config.storage.runtime_directory);
         let memory_limit = find_memory_limit(config);
-        let network = bind_port(config, &lifecycle, memory_limit)?;
-        let (transport, threads) =
-            (Arc::clone(&network.transport), NodeThreads::start(id, Tenancy::ManyGroups)?);
-        let tasks = TaskGroup::new(&lifecycle, &threads);
-        let (membership, view_transport) = (config.to_membership()?, Arc::clone(&transport));
-        let event_loops = network.start_loops(config, &lifecycle, &tasks, move || {
-            let ids = membership.get_members().iter().map(|member| member.id);
-            let linked_replicas = ids.filter(|&id| view_transport.is_connected(id)).collect();
-            PeerView { membership: membership.clone(), is_current: true, linked_replicas }
-        })?;
+        let (transport, loops) = bind_port(config, id, &lifecycle, memory_limit)?;
+        let threads = NodeThreads::start(thread_id, Tenancy::ManyGroups)?;
+        let (tasks, peers) = (TaskGroup::new(&lifecycle, &threads), NodePeers::default());
+        let event_loops = start_event_loops(loops, &lifecycle)?;
+        let (leased_peers, dialing_transport) = (peers.clone(), Arc::clone(&transport));
+        tasks.spawn_task(Role::Peers, async move |lifecycle| {
+            leased_peers.follow_leases(&lifecycle, id, &dialing_transport).await;
+            Ok(())
+        });
         let (groups, (failure_log, failed_nodes)) =
-            (GroupList::default(), crossbeam_channel::bounded(config.replicas.len()));
+            (GroupList::default(), crossbeam_channel::bounded(MAX_LOGGED_FAILURE_COUNT));
         event_loops[0].create_waker().attach_task(FailureDetector::new(
             Arc::clone(&transport),
             Arc::clone(&groups),
-            config.iter_replica_ids().filter(|&peer| peer != id),
             Duration::from_millis(config.protocol.suspicion_timeout_ms),
             failure_log,
         ));
@@ -117,7 +131,9 @@ impl Node {
         });
         Ok(Self {
             lifecycle,
+            id,
             config: config.clone(),
+            peers,
             threads,
             state,
             transport_counters,
@@ -136,13 +152,9 @@ impl Node {
         options: ReplicaOptions,
         state_machine: S,
     ) -> Result<Replica, ReplicaError> {
-        let context = StartContext::new(
-            group_config,
-            self.lifecycle.replica,
-            Tenancy::ManyGroups,
-            &state_machine,
-        )?;
-        self.check_group_config(group_config)?;
+        let replica = self.check_group_config(group_config)?;
+        let context =
+            StartContext::new(group_config, replica, Tenancy::ManyGroups, &state_machine)?;
         if self.lifecycle.is_stopping() {
             return Err(ReplicaError::NodeStopped);
         }
@@ -151,6 +163,12 @@ impl Node {
         context.start_replica(disk, None, &options, state_machine, |context| {
             self.attach_replica(context)
         })
+    }
+
+    /// Returns the nodes to which this one is connected. It dials only those with which it shares a running group.
+    pub fn list_connected_nodes(&self) -> Vec<NodeId> {
+        let state = lock_state(&self.state);
+        state.as_ref().map(|node| node.transport.list_connected_peers()).unwrap_or_default()
     }
 
     /// Returns the totals of damaged messages, refused connections and lost packets of all groups since the start.
@@ -172,25 +190,30 @@ impl Node {
         self.wait()
     }
 
-    fn check_group_config(&self, group_config: &Config) -> Result<(), ConfigError> {
-        if group_config.cluster_id == self.config.cluster_id {
-            let message = "group_config has the id of the deployment; use Config::to_group_config";
+    /// Returns the id of this node's replica.
+    fn check_group_config(&self, group_config: &Config) -> Result<ReplicaId, ConfigError> {
+        if group_config.group_name.is_none() {
+            let message = "group_config has no group_name; use Config::to_group_config";
             return Err(ConfigError::InvalidValue(message.to_owned()));
         }
-        for id in group_config.iter_replica_ids() {
-            let actual = &group_config.replicas[id.to_index()].address;
-            let node = self.config.replicas.get(id.to_index()).filter(|node| !node.is_removed);
-            if node.is_none_or(|node| node.address != *actual) {
-                let message = format!(
-                    "replicas[{id}].address of the group is {actual:?}, expected that of node {id}"
-                );
-                return Err(ConfigError::InvalidValue(message));
-            }
+        let (id, replica) = (self.id, group_config.get_replica_on_node(self.id)?);
+        let entry = &group_config.replicas[replica.to_index()];
+        let (actual, expected) =
+            (&entry.address, self.config.create_route_member(replica, id)?.to_member_address());
+        if *actual != expected {
+            let message = format!(
+                "replicas[{replica}].address of the group is {actual:?}, expected that of node {id}, {expected:?}"
+            );
+            return Err(ConfigError::InvalidValue(message));
+        } else if entry.data_directory.as_os_str().is_empty() {
+            let message = format!("group_config is from a configuration that lacks nodes[{id}]");
+            return Err(ConfigError::InvalidValue(message));
         }
-        Ok(())
+        Ok(replica)
     }
 
     fn attach_replica(&self, context: &StartContext<'_>) -> Result<Attachment, ReplicaError> {
+        let member_nodes = MemberNodes::new(self.peers.clone(), context.config.to_membership()?);
         let mut state = lock_state(&self.state);
         let node = state.as_mut().ok_or(ReplicaError::NodeStopped)?;
         let group_id = context.config.cluster_id;
@@ -201,6 +224,7 @@ impl Node {
         let transport = ReplicaTransport::open_group(
             &node.transport,
             group_id,
+            context.config.group_name.as_deref().unwrap_or_default(),
             context.state_machine_name,
             sink,
         )?;
@@ -212,6 +236,7 @@ impl Node {
         Ok(Attachment {
             threads: Arc::clone(&self.threads),
             transport: Arc::new(transport),
+            member_nodes: Some(member_nodes),
             protocol,
             event_queues,
             node: NodeOwnership::Shared(node.token.clone()),
@@ -238,33 +263,44 @@ impl RunningNode {
 
 impl fmt::Debug for Node {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_tuple("Node").field(&self.lifecycle.replica).finish()
+        formatter.debug_tuple("Node").field(&self.id).finish()
     }
 }
 
 fn bind_port(
     config: &Config,
+    id: NodeId,
     lifecycle: &Arc<Lifecycle>,
     memory_limit: Option<u64>,
-) -> Result<Network, ReplicaError> {
-    let peers = PeerAddresses::resolve_configured(config, Some(lifecycle.replica))?;
+) -> Result<(Arc<NodeTransport>, impl Iterator<Item = (EventLoop, PeerLoop)> + use<>), ReplicaError>
+{
+    let entry = config.get_node(id)?;
+    let own_address = Resolver::default().look_up(&entry.address)?[0];
+    let others =
+        config.nodes.iter().filter(|other| !other.is_removed && other.address != entry.address);
+    let other_addresses = Vec::from_iter(others.map(|other| other.address.parse().ok()));
+    let listen_address = entry.resolve_listen_address(&format!("nodes[{id}]"), &other_addresses)?;
+    let credentials = load_credentials(config, entry)?;
+    let mut transport_config = ReplicaTransportConfig::new(
+        config.cluster_id,
+        ReplicaId(0),
+        listen_address,
+        vec![own_address],
+        credentials,
+    );
     let memory_plan =
         MemoryPlan::new(memory_limit.unwrap_or(u64::MAX), &mut config.protocol.clone());
-    let name = StateMachineName::new(PROGRAM_NAME);
-    let mut transport_config =
-        create_transport_config(config, lifecycle.replica, &memory_plan, name, &peers)?;
+    configure_transport(&mut transport_config, config, &memory_plan);
+    // A node that joins later may have any kind of address.
+    (transport_config.node_id, transport_config.has_host_names) = (Some(id), true);
+    transport_config.state_machine = StateMachineName::new(PROGRAM_NAME);
     transport_config.network.heartbeat_buffer_size = HEARTBEAT_BUFFER_BYTES;
     let wakers: Vec<_> = (0..EVENT_LOOP_COUNT).map(|_| Waker::new()).collect::<Result<_, _>>()?;
     let lifecycle = Arc::clone(lifecycle);
     let (transport, peer_loops) = NodeTransport::start(transport_config, &wakers, move |event| {
         handle_node_event(&lifecycle, &event)
     })?;
-    Ok(Network {
-        transport,
-        loops: wakers.into_iter().map(EventLoop::new).zip(peer_loops).collect(),
-        peers,
-        boot_secret: None,
-    })
+    Ok((transport, wakers.into_iter().map(EventLoop::new).zip(peer_loops)))
 }
 
 fn lock_state(state: &Mutex<Option<RunningNode>>) -> MutexGuard<'_, Option<RunningNode>> {

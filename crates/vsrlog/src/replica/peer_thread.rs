@@ -26,7 +26,7 @@ pub(super) async fn follow_membership(
     lifecycle: &Lifecycle,
     mut peers: PeerAddresses,
     mut notifications: RemovalNotifications,
-    secret: Option<BootSecret>,
+    secret: BootSecret,
     get_view: impl Fn() -> PeerView,
     transport: &NodeTransport,
 ) {
@@ -48,8 +48,7 @@ pub(super) async fn follow_membership(
             "the watchdog has failed, so peers notice a crash by their timeout: {error}"
         );
     };
-    let mut watchdog =
-        secret.and_then(|secret| Watchdog::start(secret).map_err(log_watchdog_error).ok()?);
+    let mut watchdog = Watchdog::start(secret).map_err(log_watchdog_error).ok().flatten();
     loop {
         let PeerView { membership, is_current, linked_replicas } = get_view();
         let is_linked = |peer| peer == lifecycle.replica || linked_replicas.contains(peer);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use vsrlog_core::{FatalError, ProtocolConfig};
 use vsrlog_executor::state_machine::StateMachine;
 use vsrlog_format::memory::MemoryEstimator;
+use vsrlog_format::route::split_member_address;
 use vsrlog_format::storage::{ExecutableRecord, StoredState};
 use vsrlog_format::types::{ReplicaId, StateMachineName};
 use vsrlog_transport::BootSecret;
@@ -68,6 +69,12 @@ impl Replica {
         state_machine: S,
     ) -> Result<Self, ReplicaError> {
         let context = StartContext::new(config, replica, Tenancy::SingleGroup, &state_machine)?;
+        if let (Some(node), _) = split_member_address(&context.get_replica_config().address) {
+            let message = format!(
+                "replicas[{replica}] runs on node {node} of a deployment; use Node::start_replica"
+            );
+            return Err(ConfigError::InvalidValue(message).into());
+        }
         // The lock comes first, so that a second process never talks to the first one's peers.
         let disk = directory::lock_existing_directory(&context, &options)?;
         let key_file = KeyFile::load_keys(config, replica);
@@ -239,10 +246,7 @@ impl<'a> StartContext<'a> {
 }
 
 /// Returns the entry of `replica`, unless `config` does not allow it to start.
-pub(super) fn check_config(
-    config: &Config,
-    replica: ReplicaId,
-) -> Result<&ReplicaConfig, ReplicaError> {
+fn check_config(config: &Config, replica: ReplicaId) -> Result<&ReplicaConfig, ReplicaError> {
     config.to_membership()?;
     config.check_cluster_id()?;
     config.check_rollback_tolerance()?;

@@ -54,7 +54,7 @@ pub(super) fn start_workers(
     core: Core,
     state_machine: impl StateMachine + Send + 'static,
 ) -> Result<Replica, ReplicaError> {
-    let Attachment { threads, transport, protocol, event_queues, node } = attachment;
+    let Attachment { threads, transport, member_nodes, protocol, event_queues, node } = attachment;
     let Directory { disk, writer, reader, preparer, scrubber, store, catch_up, key_file } =
         directory;
     let StartContext { config, replica, memory_limit, ref lifecycle, ref disk_load, .. } = context;
@@ -101,6 +101,7 @@ pub(super) fn start_workers(
         clock: core.clock,
         lifecycle: Arc::clone(lifecycle),
         transport,
+        member_nodes,
         clients,
         query_queues: Default::default(),
         role_publisher,

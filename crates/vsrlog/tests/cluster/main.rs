@@ -22,6 +22,7 @@ mod membership;
 mod metrics;
 mod new_replica_certificates;
 mod node;
+mod node_routing;
 mod plain_log;
 mod plain_log_writer;
 mod positions;

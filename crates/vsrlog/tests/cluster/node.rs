@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tempfile::TempDir;
-use vsrlog::node::{Node, create_deployment, format_group, generate_group_id};
+use vsrlog::node::{Node, NodeId, create_deployment, format_group, generate_group_id};
 use vsrlog::testing::{TEST_TIMEOUT, find_free_address};
 use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, Client, ClientOptions, Config, Connector,
@@ -19,16 +19,16 @@ use crate::fixture::{
     RequestCounter, commit_requests, create_client_options, create_directory, get_count, wait_until,
 };
 
-const ALL_NODES: [ReplicaId; 3] = [ReplicaId(0), ReplicaId(1), ReplicaId(2)];
+pub(crate) const ALL_NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 
-struct Deployment {
-    nodes: Vec<Node>,
-    config: Config,
-    _directory: TempDir,
+pub(crate) struct Deployment {
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) config: Config,
+    pub(crate) directory: TempDir,
 }
 
 impl Deployment {
-    fn start(node_count: u8) -> Self {
+    pub(crate) fn start(node_count: u16) -> Self {
         let directory = create_directory();
         let create_location = |_| ReplicaLocation::new(find_free_address().unwrap().to_string(), 0);
         let mut config = create_deployment(
@@ -38,21 +38,21 @@ impl Deployment {
         .unwrap();
         config.storage.checkpoint_interval_mib = Some(1);
         config.storage.log_retention_mib = 0;
-        let nodes =
-            (0..node_count).map(|id| Node::start(&config, ReplicaId(id)).unwrap()).collect();
-        Self { nodes, config, _directory: directory }
+        let nodes = (0..node_count).map(|id| Node::start(&config, NodeId(id)).unwrap()).collect();
+        Self { nodes, config, directory }
     }
 
-    fn create_group(&self, members: &[ReplicaId]) -> Config {
-        let group = self.config.to_group_config(generate_group_id(), members).unwrap();
+    pub(crate) fn create_group(&self, members: &[NodeId]) -> Config {
+        let route = self.config.create_route(generate_group_id(), "group", members).unwrap();
+        let group = self.config.to_group_config(&route).unwrap();
         members.iter().for_each(|&id| format_group(&group, id).unwrap());
         group
     }
 
-    fn start_replica(
+    pub(crate) fn start_replica(
         &self,
         group: &Config,
-        id: ReplicaId,
+        id: NodeId,
         state_machine: impl StateMachine + Send + 'static,
     ) -> Replica {
         self.nodes[id.to_index()]
@@ -60,19 +60,20 @@ impl Deployment {
             .unwrap()
     }
 
-    fn start_group<S: StateMachine + Send + 'static>(
+    pub(crate) fn start_group<S: StateMachine + Send + 'static>(
         &self,
         group: &Config,
         create_state_machine: impl Fn() -> S,
     ) -> Vec<Replica> {
-        group
-            .iter_replica_ids()
+        (0..self.nodes.len() as u16)
+            .map(NodeId)
+            .filter(|&id| group.get_replica_on_node(id).is_ok())
             .map(|id| self.start_replica(group, id, create_state_machine()))
             .collect()
     }
 }
 
-async fn connect_client(group: &Config) -> Client {
+pub(crate) async fn connect_client(group: &Config) -> Client {
     Connector::new(group, create_client_options()).unwrap().connect().await.unwrap()
 }
 
@@ -123,7 +124,7 @@ impl StateMachine for FaultyCounter {
 async fn groups_on_different_nodes_keep_their_own_requests_through_the_loss_and_restart_of_nodes() {
     let mut deployment = Deployment::start(4);
     let list_members =
-        |index: u8| Vec::from_iter((0..4).filter(|&id| id != index % 4).map(ReplicaId));
+        |index: u16| Vec::from_iter((0..4).filter(|&id| id != index % 4).map(NodeId));
     let groups = Vec::from_iter((0..12).map(|index| deployment.create_group(&list_members(index))));
     let start_groups = |deployment: &Deployment| {
         Vec::from_iter(
@@ -155,7 +156,7 @@ async fn groups_on_different_nodes_keep_their_own_requests_through_the_loss_and_
     deployment.nodes.iter().for_each(|node| node.shutdown().unwrap());
     replicas.iter().for_each(|replica| replica.wait().unwrap());
     deployment.nodes =
-        Vec::from_iter((0..4).map(|id| Node::start(&deployment.config, ReplicaId(id)).unwrap()));
+        Vec::from_iter((0..4).map(|id| Node::start(&deployment.config, NodeId(id)).unwrap()));
     let _replicas = start_groups(&deployment);
     for ((count, client), group) in (110..).zip(&clients).zip(&groups) {
         commit_requests(client, count, 1).await;
@@ -285,7 +286,7 @@ async fn groups_replace_a_failed_node_without_their_own_timeout() {
 #[tokio::test]
 async fn idle_groups_have_no_threads() {
     // No other test has this id, so the names of the threads identify the node.
-    let (deployment, id) = (Deployment::start(14), ReplicaId(13));
+    let (deployment, id) = (Deployment::start(14), NodeId(13));
     let groups = [(); 50].map(|()| deployment.create_group(&[id]));
     let _replicas =
         groups.each_ref().map(|group| deployment.start_group(group, RequestCounter::default));
@@ -304,7 +305,11 @@ async fn idle_groups_have_no_threads() {
 async fn client_of_a_group_that_does_not_run_learns_that_and_continues_once_it_does() {
     let deployment = Deployment::start(1);
     let group = deployment.create_group(&ALL_NODES[..1]);
-    for config in [&group, &deployment.config] {
+    let mut own_id_group = group.clone();
+    own_id_group.cluster_id = deployment.config.cluster_id;
+    let error = Connector::new(&deployment.config, create_client_options()).err().unwrap();
+    assert!(error.to_string().contains("it describes a deployment"), "{error}");
+    for config in [&group, &own_id_group] {
         let options =
             ClientOptions { connect_timeout: Duration::from_secs(2), ..create_client_options() };
         let error = Connector::new(config, options).unwrap().connect().await.unwrap_err();
@@ -315,7 +320,7 @@ async fn client_of_a_group_that_does_not_run_learns_that_and_continues_once_it_d
         Connector::new(&group, create_client_options()).unwrap().connect_in_background().unwrap();
     for earlier_count in 0..2 {
         let call = client.submit("");
-        let replica = deployment.start_replica(&group, ReplicaId(0), RequestCounter::default());
+        let replica = deployment.start_replica(&group, NodeId(0), RequestCounter::default());
         assert_eq!(get_count(&call.await.unwrap()), earlier_count + 1);
         let error = LogClient::new(client.clone()).append("").await.unwrap_err();
         assert!(error.to_string().contains("the cluster runs"), "{error}");
@@ -332,33 +337,39 @@ fn bad_groups_are_refused_with_their_cause() {
     };
     for (id, members, expected) in [
         (config.cluster_id, &[0][..], "the id of the deployment"),
-        (generate_group_id(), &[0, 2], "members[1] is 2"),
-        (generate_group_id(), &[1, 1], "members[1] is 1"),
+        (generate_group_id(), &[0, 2], "nodes[2] is missing"),
+        (generate_group_id(), &[1, 1], "replica 1 is on node 1, which has another"),
         (generate_group_id(), &[], "replicas"),
     ] {
-        let members = Vec::from_iter(members.iter().copied().map(ReplicaId));
-        assert_error(&config.to_group_config(id, &members).unwrap_err(), expected);
+        let members = Vec::from_iter(members.iter().copied().map(NodeId));
+        assert_error(&config.create_route(id, "group", &members).unwrap_err(), expected);
     }
 
+    let error = config.create_route(generate_group_id(), "a b", &ALL_NODES[..1]).unwrap_err();
+    assert_error(&error, "the group name \"a b\" is invalid");
+
     let group = deployment.create_group(&ALL_NODES[..1]);
+    let result =
+        Replica::start(&group, ReplicaId(0), ReplicaOptions::default(), PlainLog::default());
+    assert_error(&result.unwrap_err(), "use Node::start_replica");
     let group_directory = group.replicas[0].data_directory.parent().unwrap();
-    assert!(matches!(format_group(&group, ReplicaId(0)), Err(CreateError::AlreadyExists(_))));
+    assert!(matches!(format_group(&group, NodeId(0)), Err(CreateError::AlreadyExists(_))));
     assert_eq!(fs::read_dir(group_directory).unwrap().count(), 1);
-    assert_error(&format_group(&group, ReplicaId(1)).unwrap_err(), "node 1 is no member");
+    assert_error(&format_group(&group, NodeId(1)).unwrap_err(), "node 1 is no member");
 
     let start_replica = |index: usize, group: &Config| {
         nodes[index].start_replica(group, ReplicaOptions::default(), PlainLog::default())
     };
     let replica = start_replica(0, &group).unwrap();
     assert!(matches!(start_replica(0, &group), Err(ReplicaError::Storage { .. })));
-    assert_error(&start_replica(1, &group).unwrap_err(), "cannot be started");
+    assert_error(&start_replica(1, &group).unwrap_err(), "node 1 is no member");
     assert_error(&start_replica(0, config).unwrap_err(), "Config::to_group_config");
     let mut other_group = group.clone();
     other_group.replicas[0].data_directory = group_directory.join("other");
     assert_error(&start_replica(0, &other_group).unwrap_err(), "already runs on this node");
-    other_group.replicas[0].address = find_free_address().unwrap().to_string();
+    other_group.replicas[0].address = format!("0@{}", find_free_address().unwrap());
     assert_error(&start_replica(0, &other_group).unwrap_err(), "expected that of node 0");
-    assert!(matches!(Node::start(config, ReplicaId(0)), Err(ReplicaError::Storage { .. })));
+    assert!(matches!(Node::start(config, NodeId(0)), Err(ReplicaError::Storage { .. })));
 
     nodes[0].shutdown().unwrap();
     replica.wait().unwrap();

@@ -9,7 +9,7 @@
 use vsrlog_executor::state_machine::UnsupportedVersion;
 use vsrlog_format::entry::Body;
 use vsrlog_format::message::{CLIENT, Message, NoFields, Payload, ViewChangeReason};
-use vsrlog_format::quorum::Membership;
+use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_format::storage::StoredState;
 use vsrlog_format::types::{ConnectionId, Epoch, Instant, ReplicaId, View};
 
@@ -78,6 +78,23 @@ impl Replica {
             }
             _ => {}
         }
+    }
+
+    /// Handles a message from a node on which this replica knows no member. Its sender may have the id of another
+    /// replica, so the two only exchange their memberships.
+    pub fn handle_non_member_message(&mut self, message: Message) {
+        let Message { sender, receiver, .. } = message;
+        if receiver == self.id && sender != self.id && sender.to_index() < MAX_REPLICA_COUNT {
+            if message.epoch > self.get_epoch() {
+                self.record_sender_epoch(&message);
+            }
+            self.handle_epoch_message(message);
+        }
+    }
+
+    /// Returns the replica's membership, which is a placeholder until it has joined.
+    pub fn get_membership(&self) -> &Membership {
+        self.consensus.get_membership()
     }
 
     /// Records a membership that the executor has applied or restored.
