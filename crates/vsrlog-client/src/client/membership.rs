@@ -212,6 +212,7 @@ impl Client {
         loop {
             let status = match client.get_status(id).await {
                 Err(ClientError::Call(CallError::Timeout { .. })) => None,
+                Err(ClientError::Incompatible { cause, .. }) if cause.is_waiting_to_start() => None,
                 result => Some(result?),
             };
             report_progress(status.as_ref());
