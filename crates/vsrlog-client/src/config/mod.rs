@@ -295,6 +295,8 @@ impl Config {
                 "{table} has {} entries, expected 1 to {max_count}",
                 entries.len()
             ));
+        } else if entries.is_empty() {
+            return Err("missing field `replicas`, or `nodes` for a deployment".to_owned());
         } else if self.nodes.is_empty() {
             check_member_nodes(self.create_membership()?.get_members())?;
         } else if !self.replicas.is_empty() {

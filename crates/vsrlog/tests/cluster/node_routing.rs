@@ -179,9 +179,15 @@ async fn replicas_that_missed_a_move_learn_it_from_nodes_that_their_route_lacks(
     commit_requests(&group.operator, 10, 10).await;
     wait_for_removal(group.take_replica(removed_node)).await;
 
-    // Only the two members that the lagging replica does not know remain, and they need its vote.
+    // Only the two members that the lagging replica does not know remain.
     [1, 2, 3].into_iter().for_each(|node| drop(group.take_replica(NodeId(node))));
     group.start_replica(&deployment, &old_config, lagging_node);
+    wait_until("the lagging replica has the current members", || {
+        let membership = group.replicas.last().unwrap().1.get_status().membership;
+        group.route.with_membership(&membership) == group.route
+    })
+    .await;
+    [2, 3].into_iter().for_each(|node| group.start_replica(&deployment, &old_config, NodeId(node)));
     commit_requests(&group.operator, 20, 10).await;
 }
 
