@@ -5,6 +5,7 @@ use vsrlog_format::types::{ClusterId, ReplicaId, StateMachineName};
 
 use crate::disk::BLOCK_SIZE;
 use crate::error::StorageError;
+use crate::reserve::SharedReserve;
 
 const MAX_SEGMENT_SIZE: u64 = 1 << 30;
 
@@ -54,6 +55,9 @@ pub struct StorageOptions {
     /// The space in bytes that is reserved beyond the needs of the next checkpoint, so that an operator can free
     /// a full disk. A small disk gets less, and zero keeps no reserve at all. Default: 64 MiB.
     pub reserve_margin: u64,
+    /// Replaces the directory's own reserve, and makes segments start at 256 KiB and grow with the log. It is for one of
+    /// many directories on a disk. Default: none.
+    pub shared_reserve: Option<SharedReserve>,
     /// The size in bytes of the largest request, by which the entries in flight can exceed their limit. The
     /// reserve holds twice this size in addition to `reserve_margin`. Default: 0.
     pub max_request_size: u64,
@@ -85,6 +89,7 @@ impl Default for StorageOptions {
             max_log_size: 64 << 30,
             log_retention: 512 << 20,
             reserve_margin: 64 << 20,
+            shared_reserve: None,
             max_request_size: 0,
             max_history_run_count: 128,
             max_state_machine_version: u32::MAX,

@@ -3,6 +3,8 @@
 //! Free space is no reserve, because another program can take it. So the reserve is a stack of files without
 //! content. A write through [`Reserve`]'s implementation of [`Disk`] that finds the disk full deletes those
 //! files until it fits. Optional work, such as a spare segment, uses the plain disk instead.
+//!
+//! The groups of a node have one [`SharedReserve`], which holds all of their checkpoints and one margin.
 
 use std::io;
 use std::ops::Range;
@@ -19,8 +21,49 @@ use crate::error::{StorageError, is_disk_full};
 /// The subdirectory of the files.
 pub const RESERVE_DIRECTORY_NAME: &str = "reserve";
 
+/// A data directory, and the files from which its writes may take space.
 pub(crate) struct Reserve {
     disk: Arc<dyn Disk>,
+    pub(crate) files: SharedReserve,
+}
+
+/// The reserve of all data directories that are opened with a clone of it. They must be on its file system.
+#[derive(Clone)]
+pub struct SharedReserve(Arc<ReserveFiles>);
+
+impl SharedReserve {
+    /// Finds the files of an earlier boot in the directory `disk`.
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
+        Ok(Self(Arc::new(ReserveFiles::open(disk)?)))
+    }
+}
+
+impl std::ops::Deref for SharedReserve {
+    type Target = ReserveFiles;
+
+    fn deref(&self) -> &ReserveFiles {
+        &self.0
+    }
+}
+
+impl std::fmt::Debug for SharedReserve {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("SharedReserve").field(&self.get_size()).finish()
+    }
+}
+
+impl PartialEq for SharedReserve {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for SharedReserve {}
+
+pub struct ReserveFiles {
+    disk: Arc<dyn Disk>,
+    /// The bytes that the next checkpoints of all directories need, as each has last reported them.
+    pub(crate) checkpoint_size: AtomicU64,
     /// The allocated bytes of each file. It stays locked from a deletion until the write that needs the space.
     file_sizes: Mutex<Vec<u64>>,
     /// Their sum, for threads that must not wait.
@@ -32,8 +75,18 @@ fn format_file_name(index: usize) -> String {
 }
 
 impl Reserve {
-    /// Finds the files of an earlier boot.
-    pub(crate) fn open(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
+    /// Without `shared`, the files are in `disk`.
+    pub(crate) fn open(
+        disk: Arc<dyn Disk>,
+        shared: Option<SharedReserve>,
+    ) -> Result<Self, StorageError> {
+        let files = shared.map_or_else(|| SharedReserve::open(Arc::clone(&disk)), Ok)?;
+        Ok(Self { disk, files })
+    }
+}
+
+impl ReserveFiles {
+    fn open(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
         let mut file_sizes = Vec::new();
         while let name = format_file_name(file_sizes.len())
             && count_blocks(&*disk, &name)? > 0
@@ -41,16 +94,19 @@ impl Reserve {
             file_sizes.push(count_allocated_blocks(&*disk, &name)? * BLOCK_SIZE as u64);
         }
         let size = AtomicU64::new(file_sizes.iter().sum());
-        Ok(Self { disk, file_sizes: Mutex::new(file_sizes), size })
+        Ok(Self { disk, checkpoint_size: 0.into(), file_sizes: Mutex::new(file_sizes), size })
     }
 
     pub(crate) fn get_size(&self) -> u64 {
         self.size.load(Ordering::Relaxed)
     }
 
-    /// Adds a file of `block_count` blocks.
-    pub(crate) fn add_file(&self, block_count: u64) -> Result<(), StorageError> {
+    /// Adds a file of `block_count` blocks, unless another directory has meanwhile raised the size to `min_size`.
+    pub(crate) fn add_file(&self, block_count: u64, min_size: u64) -> Result<(), StorageError> {
         let mut file_sizes = self.lock_file_sizes();
+        if self.get_size() >= min_size {
+            return Ok(());
+        }
         while file_sizes.last() == Some(&0) {
             self.delete_last_file(&mut file_sizes)
                 .map_err(StorageError::from_io("delete a file of", RESERVE_DIRECTORY_NAME))?;
@@ -104,12 +160,12 @@ impl Reserve {
 
 impl Disk for Reserve {
     fn allocate_file(&self, name: &str, block_count: u64) -> io::Result<()> {
-        self.run_with_reserve(|| self.disk.allocate_file(name, block_count))
+        self.files.run_with_reserve(|| self.disk.allocate_file(name, block_count))
     }
 
     /// An overwrite needs space in a discarded range, and on a copy-on-write file system.
     fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()> {
-        self.run_with_reserve(|| self.disk.write_blocks(name, first_block, blocks))
+        self.files.run_with_reserve(|| self.disk.write_blocks(name, first_block, blocks))
     }
 
     fn write_unsynced_blocks(
@@ -118,11 +174,11 @@ impl Disk for Reserve {
         first_block: u64,
         blocks: &[Block],
     ) -> io::Result<()> {
-        self.run_with_reserve(|| self.disk.write_unsynced_blocks(name, first_block, blocks))
+        self.files.run_with_reserve(|| self.disk.write_unsynced_blocks(name, first_block, blocks))
     }
 
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
-        self.run_with_reserve(|| self.disk.rename_file(name, new_name))
+        self.files.run_with_reserve(|| self.disk.rename_file(name, new_name))
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {

@@ -31,6 +31,10 @@ const MARGIN_DIVISOR: u64 = 32;
 /// A smaller disk does not reduce these sizes further.
 const MIN_SEGMENT_SIZE: u64 = 1 << 20;
 const MIN_MARGIN_SIZE: u64 = 4 << 20;
+/// With a shared reserve, a segment is as large as all earlier ones, and at least this large.
+const FIRST_SEGMENT_SIZE: u64 = 256 << 10;
+/// A shared reserve has this many more margins, for other directories that have entries in flight when the disk fills.
+const SHARED_MARGIN_COUNT: u64 = 15;
 /// A checkpoint may replace every chunk. A larger state is mostly unchanged, or the blocks that its previous
 /// checkpoint has freed hold the next one.
 const MAX_REPLACED_SIZE: u64 = 1 << 30;
@@ -57,6 +61,8 @@ pub(crate) struct SpaceBudget {
     pub(crate) tail_size: AtomicU64,
     /// The chunks that the last collection has kept.
     pub(crate) state_size: AtomicU64,
+    /// This directory's part of the checkpoints that the reserve holds.
+    reported_checkpoint_size: AtomicU64,
     /// Whether the reserve has failed to grow, and has not reached its size since.
     is_reserve_short: AtomicBool,
 }
@@ -67,7 +73,7 @@ impl SpaceBudget {
         options: &StorageOptions,
     ) -> Result<Self, StorageError> {
         Ok(Self {
-            reserve: Arc::new(Reserve::open(Arc::clone(&disk))?),
+            reserve: Arc::new(Reserve::open(Arc::clone(&disk), options.shared_reserve.clone())?),
             disk,
             options: options.clone(),
             total_size: 0.into(),
@@ -76,6 +82,7 @@ impl SpaceBudget {
             log_file_size: 0.into(),
             tail_size: 0.into(),
             state_size: 0.into(),
+            reported_checkpoint_size: 0.into(),
             is_reserve_short: false.into(),
         })
     }
@@ -91,7 +98,8 @@ impl SpaceBudget {
         let space = space.map_err(StorageError::from_io("measure", "the data directory"))?;
         self.total_size.store(space.total_bytes, Relaxed);
         self.available_size.store(space.available_bytes, Relaxed);
-        let own_size = self.log_file_size.load(Relaxed) + self.reserve.get_size();
+        self.report_checkpoint_size(self.get_checkpoint_size());
+        let own_size = self.log_file_size.load(Relaxed) + self.reserve.files.get_size();
         let usable_size = space.available_bytes.saturating_add(own_size);
         self.usable_size.store(usable_size.saturating_sub(self.get_replaced_size()), Relaxed);
         Ok(())
@@ -99,7 +107,8 @@ impl SpaceBudget {
 
     /// Makes a full disk known before the first write of a boot.
     pub(crate) fn check_reserve(&self) {
-        let deficit = self.get_required_reserve_size().saturating_sub(self.reserve.get_size());
+        let deficit =
+            self.get_required_reserve_size().saturating_sub(self.reserve.files.get_size());
         self.is_reserve_short.store(deficit > self.available_size.load(Relaxed), Relaxed);
     }
 
@@ -141,22 +150,51 @@ impl SpaceBudget {
         match self.get_margin_size() {
             0 => 0,
             margin_size => {
-                let checkpoint_size = self.tail_size.load(Relaxed) + self.get_replaced_size();
-                margin_size + self.get_overrun_size() + checkpoint_size
+                let own_size = margin_size + self.get_overrun_size() + self.get_checkpoint_size();
+                own_size + self.get_shared_size()
             }
         }
+    }
+
+    fn get_checkpoint_size(&self) -> u64 {
+        self.tail_size.load(Relaxed) + self.get_replaced_size()
+    }
+
+    fn report_checkpoint_size(&self, size: u64) {
+        // The sum wraps around, so a decrease is an addition too.
+        let increase = size.wrapping_sub(self.reported_checkpoint_size.swap(size, Relaxed));
+        self.reserve.files.checkpoint_size.fetch_add(increase, Relaxed);
+    }
+
+    /// Returns the part of a shared reserve that is for the other directories.
+    fn get_shared_size(&self) -> u64 {
+        if self.options.shared_reserve.is_none() {
+            return 0;
+        }
+        // Concurrent reports can make the sum negative for an instant.
+        let total_size =
+            self.reserve.files.checkpoint_size.load(Relaxed).cast_signed().max(0).cast_unsigned();
+        total_size.saturating_sub(self.reported_checkpoint_size.load(Relaxed))
+            + self.get_shared_margin_size()
+    }
+
+    fn get_shared_margin_size(&self) -> u64 {
+        let size = (SHARED_MARGIN_COUNT * self.get_margin_size())
+            .min(self.total_size.load(Relaxed) / MARGIN_DIVISOR);
+        self.options.shared_reserve.as_ref().map_or(0, |_| size)
     }
 
     /// Returns what the reserve lacks for a checkpoint that replaces every chunk. The free blocks of the chunk file
     /// must hold that part.
     pub(crate) fn get_unreserved_checkpoint_size(&self) -> u64 {
-        let deficit = self.get_required_reserve_size().saturating_sub(self.reserve.get_size());
+        let deficit =
+            self.get_required_reserve_size().saturating_sub(self.reserve.files.get_size());
         deficit + self.state_size.load(Relaxed).saturating_sub(self.get_replaced_size())
     }
 
     /// Adds one file to the reserve if it is too small, and returns whether it did.
     pub(crate) fn grow_reserve(&self) -> Result<bool, StorageError> {
-        let (size, margin_size) = (self.reserve.get_size(), self.get_margin_size());
+        let (size, margin_size) = (self.reserve.files.get_size(), self.get_margin_size());
         let deficit = self.get_required_reserve_size().saturating_sub(size);
         if deficit == 0 {
             self.is_reserve_short.store(false, Relaxed);
@@ -167,13 +205,15 @@ impl SpaceBudget {
         let available_size = self.available_size.load(Relaxed).max(margin_size / 16);
         let block_count = (file_size.min(available_size) / BLOCK_SIZE as u64).max(1);
         self.require_available("reserve", block_count)?;
-        self.reserve.add_file(block_count).map(|()| true)
+        self.reserve.files.add_file(block_count, size + deficit).map(|()| true)
     }
 
     /// Returns whether the log has outgrown a quarter of the margin since the reserve last grew.
     pub(crate) fn is_reserve_behind(&self) -> bool {
-        let min_size = self.get_required_reserve_size().saturating_sub(self.get_margin_size() / 4);
-        self.reserve.get_size() < min_size && !self.is_reserve_short.load(Relaxed)
+        let min_size = self
+            .get_required_reserve_size()
+            .saturating_sub((self.get_margin_size() + self.get_shared_margin_size()) / 4);
+        self.reserve.files.get_size() < min_size && !self.is_reserve_short.load(Relaxed)
     }
 
     pub(crate) fn record_short_reserve(&self) {
@@ -201,14 +241,21 @@ impl SpaceBudget {
         let checkpoint_size = self.tail_size.load(Relaxed) + self.get_margin_size() / 2;
         match lacks_spare || self.is_reserve_short.load(Relaxed) {
             false => DiskState::Available,
-            true if self.reserve.get_size() >= checkpoint_size => DiskState::Full,
+            true if self.reserve.files.get_size() >= checkpoint_size => DiskState::Full,
             true => DiskState::Exhausted,
         }
     }
 
     pub(crate) fn get_segment_block_count(&self) -> u32 {
         let share = self.usable_size.load(Relaxed) / SEGMENT_DIVISOR;
-        (self.options.segment_size.min(share.max(MIN_SEGMENT_SIZE)) / BLOCK_SIZE as u64) as u32
+        let max_size = match self.options.shared_reserve {
+            Some(_) => self
+                .options
+                .segment_size
+                .min(self.log_file_size.load(Relaxed).max(FIRST_SEGMENT_SIZE)),
+            None => self.options.segment_size,
+        };
+        (max_size.min(share.max(MIN_SEGMENT_SIZE)) / BLOCK_SIZE as u64) as u32
     }
 
     pub(crate) fn get_log_retention(&self) -> u64 {
@@ -239,7 +286,7 @@ impl SpaceBudget {
             total_bytes: self.total_size.load(Relaxed),
             available_bytes: self.available_size.load(Relaxed),
             log_bytes: self.log_file_size.load(Relaxed),
-            reserve_bytes: self.reserve.get_size(),
+            reserve_bytes: self.reserve.files.get_size(),
             // The smallest log needs about as much as the margin.
             remaining_bytes: self
                 .usable_size
@@ -247,5 +294,11 @@ impl SpaceBudget {
                 .saturating_sub(2 * self.get_margin_size() + self.get_overrun_size()),
             time_until_full_s: None,
         }
+    }
+}
+
+impl Drop for SpaceBudget {
+    fn drop(&mut self) {
+        self.report_checkpoint_size(0);
     }
 }

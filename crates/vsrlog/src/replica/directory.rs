@@ -16,6 +16,7 @@ use super::paced_disk::PacedDisk;
 use super::start::StartContext;
 use super::{ReplicaError, ReplicaOptions, adoption, chunks, read_retry};
 use crate::Membership;
+use crate::runtime::Tenancy;
 use crate::store::CatchUp;
 
 /// The parts of an open data directory, which the workers take over.
@@ -48,7 +49,11 @@ pub(super) fn lock_existing_directory(
 }
 
 fn open_disk(context: &StartContext<'_>) -> Result<Arc<dyn Disk>, ReplicaError> {
-    match FileDisk::open(&context.get_replica_config().data_directory) {
+    let open = match context.tenancy {
+        Tenancy::SingleGroup => FileDisk::open,
+        Tenancy::ManyGroups => FileDisk::open_without_descriptors,
+    };
+    match open(&context.get_replica_config().data_directory) {
         Ok(disk) => Ok(Arc::new(disk)),
         Err(cause) => Err(context.lifecycle.convert_storage_error(cause)),
     }
@@ -75,6 +80,7 @@ pub(super) fn open_directory(
         state_machine: Some(name),
         zone: Some(replica_config.zone),
         defers_retained_log: true,
+        shared_reserve: context.shared_reserve.clone(),
         max_request_size: config.protocol.max_request_bytes as u64,
         ..crate::storage_options::create_storage_options(&config.storage)
     };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use vsrlog_executor::state_machine::StateMachine;
 use vsrlog_format::route::NodeId;
 use vsrlog_format::types::{ReplicaId, StateMachineName};
-use vsrlog_storage::FileDisk;
+use vsrlog_storage::{FileDisk, SharedReserve};
 use vsrlog_transport::{
     Counters, NodeTransport, PeerLoop, ReplicaTransport, ReplicaTransportConfig,
     TransportStatistics, Waker,
@@ -64,6 +64,8 @@ struct RunningNode {
     event_loops: Vec<EventLoop>,
     /// Each replica holds a clone until it has stopped.
     token: TaskToken,
+    /// It holds the lock of the node's directory.
+    reserve: SharedReserve,
     replicas: Vec<Weak<Lifecycle>>,
     groups: GroupList,
 }
@@ -80,8 +82,9 @@ impl Node {
         let mut lifecycle = Lifecycle::new(thread_id, directory.clone());
         lifecycle.span = tracing::error_span!("node", id = id.0);
         let lifecycle = Arc::new(lifecycle);
-        let directory_lock =
-            FileDisk::open(directory).map_err(|cause| lifecycle.convert_storage_error(cause))?;
+        let reserve =
+            FileDisk::open(directory).and_then(|disk| SharedReserve::open(Arc::new(disk)));
+        let reserve = reserve.map_err(|cause| lifecycle.convert_storage_error(cause))?;
         // Each replica logs why the directory is unusable.
         let _ = remove_obsolete_files(&config.storage.runtime_directory);
         let memory_limit = find_memory_limit(config);
@@ -107,6 +110,7 @@ impl Node {
             transport,
             event_loops,
             token: tasks.create_token(),
+            reserve,
             replicas: Vec::new(),
             groups,
         };
@@ -125,7 +129,6 @@ impl Node {
             }
             let running_node = lock_state(&monitored_state).take();
             running_node.expect("only this task stops the node").stop_replicas(&lifecycle, tasks);
-            drop(directory_lock);
             lifecycle.mark_stopped();
             Ok(())
         });
@@ -153,11 +156,16 @@ impl Node {
         state_machine: S,
     ) -> Result<Replica, ReplicaError> {
         let replica = self.check_group_config(group_config)?;
-        let context =
+        let mut context =
             StartContext::new(group_config, replica, Tenancy::ManyGroups, &state_machine)?;
-        if self.lifecycle.is_stopping() {
-            return Err(ReplicaError::NodeStopped);
-        }
+        let reserve = lock_state(&self.state).as_ref().map(|node| node.reserve.clone());
+        let reserve =
+            reserve.filter(|_| !self.lifecycle.is_stopping()).ok_or(ReplicaError::NodeStopped)?;
+        // Any other directory may be on another file system.
+        let node_directory = &self.config.get_node(self.id)?.data_directory;
+        let is_on_own_disk = options.disk.is_none()
+            && context.get_replica_config().data_directory.starts_with(node_directory);
+        context.shared_reserve = is_on_own_disk.then_some(reserve);
         let disk = directory::lock_existing_directory(&context, &options)?;
         // Messages would hold the credit of shared connections while the directory opens, so the attachment is last.
         context.start_replica(disk, None, &options, state_machine, |context| {

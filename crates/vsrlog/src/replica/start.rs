@@ -11,7 +11,7 @@ use vsrlog_format::storage::{ExecutableRecord, StoredState};
 use vsrlog_format::types::{ReplicaId, StateMachineName};
 use vsrlog_transport::BootSecret;
 
-use vsrlog_storage::Disk;
+use vsrlog_storage::{Disk, SharedReserve};
 
 use super::chunks::{DiskLoad, Pacer};
 use super::key_file::KeyFile;
@@ -31,7 +31,9 @@ use crate::runtime::Tenancy;
 pub(super) struct StartContext<'a> {
     pub(super) config: &'a Config,
     pub(super) replica: ReplicaId,
-    tenancy: Tenancy,
+    pub(super) tenancy: Tenancy,
+    /// That of the node, if the data directory is within the node's.
+    pub(super) shared_reserve: Option<SharedReserve>,
     pub(super) boot_secret: BootSecret,
     pub(super) state_machine_name: StateMachineName,
     /// That of `config`, within the memory limit, and with the properties of the state machine.
@@ -142,6 +144,7 @@ impl<'a> StartContext<'a> {
             config,
             replica,
             tenancy,
+            shared_reserve: None,
             boot_secret: BootSecret(crate::random::generate_unique_number().to_le_bytes()),
             state_machine_name: name,
             protocol_config,

@@ -15,7 +15,7 @@ use std::path::Path;
 use std::sync::atomic::{Ordering, compiler_fence, fence};
 use std::time::{Duration, Instant};
 
-use memmap2::MmapMut;
+use memmap2::{Advice, MmapMut};
 use rustix::fs::{FallocateFlags, FsWord, Mode, OFlags};
 use vsrlog_format::quorum::Membership;
 use vsrlog_format::restart_record::RestartRecord;
@@ -67,7 +67,7 @@ impl Content {
 
 /// The locked file of one replica and data directory.
 pub(super) struct RecordFile {
-    file: File,
+    /// It keeps the file open, and therefore locked, without a descriptor.
     mapping: MmapMut,
 }
 
@@ -115,9 +115,11 @@ impl RecordFile {
         rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, size_of::<Content>() as u64)?;
         #[expect(unsafe_code, reason = "only a mapping is written without a system call")]
         // SAFETY: only this user can open the file, and its replicas change or remove it only while
-        // they hold its lock, which outlives the mapping.
+        // they hold its lock, which lasts as long as the mapping.
         let mapping = unsafe { MmapMut::map_mut(&file) }?;
-        let mut record_file = Self { file, mapping };
+        // A child process would keep the lock.
+        mapping.advise(Advice::DontFork)?;
+        let mut record_file = Self { mapping };
         let content = record_file.get_content_mut();
         if content.binding != binding {
             content.zero();
@@ -148,13 +150,6 @@ impl RecordFile {
         compiler_fence(Ordering::SeqCst);
         content.slot_index = index;
         compiler_fence(Ordering::SeqCst);
-    }
-}
-
-impl Drop for RecordFile {
-    fn drop(&mut self) {
-        // A child process may share the descriptor, and would keep the lock.
-        let _ = self.file.unlock();
     }
 }
 

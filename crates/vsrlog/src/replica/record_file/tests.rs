@@ -123,9 +123,11 @@ fn record_of_another_mount_namespace_is_never_obsolete() {
     let (fixture, data) = (Fixture::new(), tempdir().unwrap());
     let mut record_file = RecordFile::open(fixture.runtime.path(), "other", data.path()).unwrap();
     drop(data);
-    assert!(is_obsolete(&record_file.file));
+    let [path] = fixture.list_files().try_into().unwrap();
+    let file = File::open(path).unwrap();
+    assert!(is_obsolete(&file));
     record_file.get_content_mut().namespace_hash[0] ^= 1;
-    assert!(!is_obsolete(&record_file.file));
+    assert!(!is_obsolete(&file));
 }
 
 #[test]
