@@ -48,6 +48,29 @@ fn zone_without_the_primary_and_the_body_writes_after_the_reply() {
 }
 
 #[test]
+fn deferred_write_is_issued_without_a_next_write() {
+    let (mut cluster, client) = start_with_client_at(C);
+    let get_unsynced_counts = |cluster: &Cluster| {
+        [E, F]
+            .map(|replica| cluster.get_status(replica))
+            .map(|s| s.head.op.count_since(s.synced_op))
+    };
+
+    // A write that follows a held one is not deferred, so at most one of two requests could pass by that.
+    for _ in 0..2 {
+        let deferral_count = cluster.count_event(TraceEvent::DeferredWrite);
+        commit_large_request(&mut cluster, client);
+        assert_eq!(cluster.count_event(TraceEvent::DeferredWrite), deferral_count + 2);
+        assert_eq!(get_unsynced_counts(&cluster), [1; 2]);
+
+        cluster.run_for(Duration::from_millis(3));
+
+        assert_eq!(get_unsynced_counts(&cluster), [0; 2]);
+        cluster.run_for(Duration::from_millis(10));
+    }
+}
+
+#[test]
 fn next_write_ends_the_deferral_and_keeps_the_order() {
     let (mut cluster, client) = start_with_client_at(C);
     let deferral_count = cluster.count_event(TraceEvent::DeferredWrite);
