@@ -1,6 +1,6 @@
 # Groups in a deployment: the design above the node
 
-[The node](node-runtime.md) runs groups that its program names. This is the design of the rest, and none of it is built. It has two tracks that share only the types of the first section.
+[The node](node-runtime.md) runs groups that its program names. This is the design of the rest. It has two tracks that share only the types of the first section.
 
 ## What exists
 
@@ -18,17 +18,7 @@ The tracks first agree on two types in `vsrlog-format`: `NodeId(u16)`, and `Grou
 
 ## Track A: the catalog
 
-It owns a new crate without I/O, `deployment.rs`, and the commands. It uses only the public `Node`.
-
-1. **The state machine.** The catalog is a group with an id that derives from the deployment's. Its records are `Node { address, zone, boot_id, state }` and
-   `Group { name, route, settings, state }`, where the state is `Forming { boots }`, `Active`, `Moving { from, to }` or `Deleted`. A query returns the routes that have changed since a generation.
-2. **The reconciler** of each node is a pure function from the catalog's records, its directories and its replicas' statuses to actions: format, start, change the membership, hand over, delete.
-   - It formats only if `Forming` names its current boot, and at most once in that boot. After a failed formation the catalog draws a new id. That makes `format_group` private.
-   - A group's own membership is authoritative. A move uses the existing steps: add a standby, promote it, remove the old member.
-   - It deletes only after `Deleted` or its own removal. A group that the catalog lacks stays.
-   - At a start it opens every directory in `groups/` without the catalog. The state machine's name is in the superblock, so `Node` needs a registry of constructors by name. The node is ready once all are.
-3. **Placement** spreads over zones, uses few distinct sets of nodes, and balances primaries by handovers.
-4. The simulator crashes and erases a node at each step of a creation, a move and a deletion.
+It is built, and [the catalog](catalog.md) describes it.
 
 ## Track B: routing, and the node's limits
 

@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use fernhollow::Ledger;
 use vsrlog::resources::find_memory_limit;
-use vsrlog_cli::{OperatorCommand, report_error};
+use vsrlog_cli::{DeploymentCommand, OperatorCommand, report_error};
 
 use self::commands::{
     balance, create_account, delete_history, export, hold, import, import_log, index_history,
@@ -76,6 +76,8 @@ enum Command {
     BenchLink(vsrlog_harness::link::LinkOptions),
     #[command(flatten)]
     Operator(OperatorCommand),
+    #[command(flatten)]
+    Deployment(DeploymentCommand),
     #[cfg(feature = "bench")]
     #[command(hide = true, subcommand)]
     BenchChild(bench::Child),
@@ -109,6 +111,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             let ledger = import_log::import_when_pending(Ledger::new()?, config.clone(), id);
             Ok(index_history::index_when_pending(ledger, config, id))
         }),
+        Command::Deployment(command) => command.run_command(|| Ok(Ledger::new()?)),
         Command::CreateAccount(arguments) => create_account::run_command(arguments),
         Command::Transfer(arguments) => transfer::run_command(arguments),
         Command::UpdateAccount(arguments) => update_account::run_command(arguments),

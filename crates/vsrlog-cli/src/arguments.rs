@@ -4,9 +4,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use vsrlog::{
     CONFIG_FILE_NAME, Client, ClientError, ClientOptions, Config, ConfigError, Connector,
+    DeploymentClient,
 };
 
 use crate::process::{get_program_name, install_logger, run_async};
@@ -42,20 +43,72 @@ impl ConfigArguments {
         })
     }
 
+    /// Like [`Self::load_config`], for a command that does not apply to a deployment.
+    pub(crate) fn load_cluster_config(&self) -> anyhow::Result<Config> {
+        let config = self.load_config()?;
+        ensure!(
+            config.nodes.is_empty(),
+            "this command needs a cluster, and the configuration is that of a deployment; use the commands \
+             `deployment`, `node` and `group`"
+        );
+        Ok(config)
+    }
+
     pub(crate) fn get_file_path(&self) -> PathBuf {
         if self.path.is_dir() { self.path.join(CONFIG_FILE_NAME) } else { self.path.clone() }
     }
 }
 
-/// The options `--config` and `--timeout-ms`, for a command that calls the cluster.
+/// The options `--config`, `--group` and `--timeout-ms`, for a command that calls the cluster.
 #[derive(clap::Args)]
 #[command(about = None)]
 pub struct ClientArguments {
     #[command(flatten)]
     pub(crate) config: ConfigArguments,
+    #[command(flatten)]
+    group: GroupArguments,
+    #[command(flatten)]
+    timeout: TimeoutArguments,
+}
+
+/// The option `--group`.
+#[derive(clap::Args)]
+#[command(about = None)]
+pub(crate) struct GroupArguments {
+    /// The group, if the configuration is that of a deployment.
+    #[arg(id = "group", long = "group", short = 'g', value_name = "NAME", env = "VSRLOG_GROUP")]
+    name: Option<String>,
+}
+
+impl GroupArguments {
+    /// Returns the configuration of the selected group of the deployment `config`, or else that of the cluster.
+    pub(crate) fn select_group(&self, config: Config, timeout: Duration) -> anyhow::Result<Config> {
+        let Some(name) = &self.name else {
+            ensure!(
+                config.nodes.is_empty(),
+                "the configuration is that of a deployment; pass --group"
+            );
+            return Ok(config);
+        };
+        let client = DeploymentClient::new(&config, create_client_options(timeout))?;
+        let route = run_async(async { Ok(client.find_route(name).await?) })?;
+        Ok(config.to_group_config(&route)?)
+    }
+}
+
+/// The option `--timeout-ms`.
+#[derive(clap::Args)]
+#[command(about = None)]
+pub(crate) struct TimeoutArguments {
     /// How long to wait for a connection, and then for each reply.
     #[arg(long, value_name = "MS", env = TIMEOUT_VARIABLE, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
     timeout_ms: u32,
+}
+
+impl TimeoutArguments {
+    pub(crate) fn get_timeout(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms.into())
+    }
 }
 
 impl ClientArguments {
@@ -65,7 +118,7 @@ impl ClientArguments {
         &self,
         action: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        self.run_with_config(&self.config.load_config()?, action)
+        self.run_with_config(&self.load_config()?, action)
     }
 
     /// Like [`Self::run_with_client`], with the configuration's `operator_certificate`.
@@ -73,7 +126,7 @@ impl ClientArguments {
         &self,
         action: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let config = self.config.load_config()?.to_operator_config();
+        let config = self.load_selected_config(Config::to_operator_config)?;
         self.run_with_config(&config, action).map_err(|error| match error.downcast_ref() {
             Some(ClientError::Certificate(_)) => {
                 error.context("this command needs an operator certificate")
@@ -83,12 +136,20 @@ impl ClientArguments {
     }
 
     pub(crate) fn get_timeout(&self) -> Duration {
-        Duration::from_millis(self.timeout_ms.into())
+        self.timeout.get_timeout()
     }
 
-    /// Reads and validates the configuration file. It may be a pipe, so a command must do that only once.
+    /// Reads and validates the configuration file. It may be a pipe, so a command must do that only once. With `--group`,
+    /// it asks the catalog and returns that group's configuration, so call it outside any async runtime.
     pub fn load_config(&self) -> anyhow::Result<Config> {
-        self.config.load_config()
+        self.load_selected_config(Config::clone)
+    }
+
+    pub(crate) fn load_selected_config(
+        &self,
+        select_certificate: fn(&Config) -> Config,
+    ) -> anyhow::Result<Config> {
+        self.group.select_group(select_certificate(&self.config.load_config()?), self.get_timeout())
     }
 
     /// Like [`Self::run_with_client`], with a `config` that is already loaded.
@@ -112,8 +173,11 @@ impl ClientArguments {
 pub(crate) const CLIENT_LOG_FILTER: &str = "vsrlog_transport::certificates=warn";
 
 pub(crate) fn create_connector(config: &Config, timeout: Duration) -> anyhow::Result<Connector> {
-    let options = ClientOptions { timeout, connect_timeout: timeout, ..ClientOptions::default() };
-    Ok(Connector::new(config, options)?)
+    Ok(Connector::new(config, create_client_options(timeout))?)
+}
+
+pub(crate) fn create_client_options(timeout: Duration) -> ClientOptions {
+    ClientOptions { timeout, connect_timeout: timeout, ..ClientOptions::default() }
 }
 
 pub(crate) fn get_default_directory() -> PathBuf {

@@ -131,6 +131,11 @@ pub(crate) fn run_restore<S: StateMachine>(arguments: &RestoreArguments) -> anyh
         repository = repository.with_recomputable_segments_omitted();
     }
     let previous = repository.load_config()?;
+    // The addresses of a group are those of nodes that still run.
+    ensure!(
+        previous.group_name.is_none() || layout.has_options(),
+        "the backup is of a group, and is restored as a cluster of its own; pass --replica or --base-port"
+    );
     let (locations, last_op) =
         (layout.to_locations(Some(repository.list_locations()?))?, to_op.map(OpNumber));
     let archive = archive.to_config()?.or(previous.archive).filter(|_| !no_archive);
@@ -173,8 +178,7 @@ fn run_create<S: StateMachine>(
     create_state_machine: impl FnOnce() -> anyhow::Result<S>,
 ) -> anyhow::Result<String> {
     install_progress_logger();
-    let (config, data_directory) =
-        (arguments.source.config.load_config()?, arguments.source.find_path()?);
+    let (config, data_directory) = (arguments.source.load_config()?, arguments.source.find_path()?);
     let mut options = BackupOptions::default().with_state_machine::<S>();
     (options.rate_mib_s, options.repairs) = (arguments.rate_mib_s, arguments.repair);
     options.skipped_ops.clone_from(&arguments.skip_ops);

@@ -29,7 +29,8 @@ pub struct Arguments {
 
 pub(crate) fn run_command(arguments: &Arguments, state_machine: &str) -> anyhow::Result<()> {
     install_logger(CLIENT_LOG_FILTER);
-    let (mut config, path) = (arguments.config.load_config()?, arguments.config.get_file_path());
+    let (mut config, path) =
+        (arguments.config.load_cluster_config()?, arguments.config.get_file_path());
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
     run_async(async {
         let Formation { cluster_id, is_new, .. } =

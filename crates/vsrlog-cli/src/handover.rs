@@ -16,7 +16,7 @@ pub struct Arguments {
 }
 
 pub(crate) fn run_command(arguments: &Arguments) -> anyhow::Result<()> {
-    let config = arguments.client.config.load_config()?.to_operator_config();
+    let config = arguments.client.load_selected_config(vsrlog::Config::to_operator_config)?;
     let primary = arguments.client.run_with_config(&config, async |client| {
         Ok(client.hand_over_primary(arguments.to.map(ReplicaId)).await?)
     })?;

@@ -85,6 +85,12 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 impl LayoutArguments {
+    pub(crate) fn has_options(&self) -> bool {
+        !self.locations.is_empty()
+            || self.replica_count.or(self.zone_count).is_some()
+            || self.base_port.is_some()
+    }
+
     /// Without any option, the replicas are where those of the `previous` cluster were.
     pub(crate) fn to_locations(
         &self,
@@ -93,9 +99,12 @@ impl LayoutArguments {
         if !self.locations.is_empty() {
             return Ok(self.locations.clone());
         }
-        match (previous, self.replica_count.or(self.zone_count), self.base_port) {
-            (Some(locations), None, None) => Ok(locations),
-            _ => create_loopback_locations(self),
+        match previous {
+            Some(locations) if !self.has_options() => Ok(locations),
+            _ => {
+                let count = self.replica_count.unwrap_or(6);
+                create_loopback_locations("replica", count, self.zone_count, self.base_port)
+            }
         }
     }
 }
@@ -133,17 +142,22 @@ pub(crate) fn print_new_cluster(directory: &Path, config: &Config) -> anyhow::Re
     Ok(())
 }
 
-fn create_loopback_locations(arguments: &LayoutArguments) -> anyhow::Result<Vec<ReplicaLocation>> {
-    let (replica_count, base_port) =
-        (arguments.replica_count.unwrap_or(6), arguments.base_port.unwrap_or(7400));
-    let zone_count = arguments.zone_count.unwrap_or(if replica_count < 3 { 1 } else { 3 });
+/// `noun` is "replica" or "node".
+pub(crate) fn create_loopback_locations(
+    noun: &str,
+    replica_count: u8,
+    zone_count: Option<u8>,
+    base_port: Option<u16>,
+) -> anyhow::Result<Vec<ReplicaLocation>> {
+    let base_port = base_port.unwrap_or(7400);
+    let zone_count = zone_count.unwrap_or(if replica_count < 3 { 1 } else { 3 });
     ensure!(
         zone_count <= replica_count,
-        "--zone-count {zone_count} exceeds --replica-count {replica_count}"
+        "--zone-count {zone_count} exceeds --{noun}-count {replica_count}"
     );
     let create_location = |replica: u16| {
         let port = base_port.checked_add(replica).with_context(|| {
-            format!("--base-port {base_port} leaves no port below 65536 for replica {replica}")
+            format!("--base-port {base_port} leaves no port below 65536 for {noun} {replica}")
         })?;
         let zone = replica * u16::from(zone_count) / u16::from(replica_count);
         Ok(ReplicaLocation::new(format!("127.0.0.1:{port}"), zone as u8))
@@ -152,7 +166,7 @@ fn create_loopback_locations(arguments: &LayoutArguments) -> anyhow::Result<Vec<
 }
 
 /// `create_cluster` validates the addresses.
-fn parse_location(text: &str) -> Result<ReplicaLocation, String> {
+pub(crate) fn parse_location(text: &str) -> Result<ReplicaLocation, String> {
     let mut parts = text.split(',');
     let mut location = ReplicaLocation::new(parts.next().unwrap_or_default(), 0);
     for part in parts {

@@ -9,12 +9,13 @@ use vsrlog::storage::StorageError;
 use vsrlog::storage::{EntryHeader, LogReader, Verification};
 use vsrlog::{OpNumber, StateMachine, read_log};
 
-use crate::arguments::ConfigArguments;
+use crate::arguments::{ConfigArguments, GroupArguments};
 use crate::output::{format_head, format_list, format_table, format_timestamp};
 use crate::restorer::create_restorer;
 
 /// The damaged ranges or chunks that are named in a message.
 const MAX_LISTED_COUNT: usize = 10;
+const CATALOG_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
 
 /// A data directory, by its path or by its replica.
 #[derive(clap::Args)]
@@ -23,11 +24,16 @@ pub struct DirectoryArguments {
     /// The replica whose data directory the configuration names.
     #[arg(long, short, value_name = "ID", group = "source")]
     replica: Option<u8>,
+    /// The node whose replica of --group has the data directory, instead of --replica.
+    #[arg(long, value_name = "ID", group = "source", requires = "group")]
+    node: Option<u16>,
     /// The data directory, instead of --replica.
     #[arg(long, value_name = "DIRECTORY", group = "source")]
     data_directory: Option<PathBuf>,
     #[command(flatten)]
-    pub(crate) config: ConfigArguments,
+    config: ConfigArguments,
+    #[command(flatten)]
+    group: GroupArguments,
 }
 
 #[derive(clap::Args)]
@@ -43,11 +49,20 @@ pub struct InspectArguments {
 }
 
 impl DirectoryArguments {
+    pub(crate) fn load_config(&self) -> anyhow::Result<vsrlog::Config> {
+        self.group.select_group(self.config.load_config()?, CATALOG_TIMEOUT)
+    }
+
     pub(crate) fn find_path(&self) -> anyhow::Result<PathBuf> {
-        let Some(id) = self.replica else {
-            return Ok(self.data_directory.clone().expect("clap requires one of the two options"));
+        if let Some(path) = &self.data_directory {
+            return Ok(path.clone());
+        }
+        let config = self.load_config()?;
+        let id = match self.node {
+            Some(node) => config.get_replica_on_node(vsrlog::node::NodeId(node))?.0,
+            None => self.replica.expect("clap requires one of the three options"),
         };
-        let replicas = self.config.load_config()?.replicas;
+        let replicas = config.replicas;
         let replica = replicas.get(usize::from(id)).with_context(|| {
             format!(
                 "replica {id} does not exist; the configuration has {} replicas",

@@ -34,14 +34,17 @@
 //! ```
 //!
 //! A program with commands of its own flattens [`OperatorCommand`] into its `clap` subcommands, and
-//! can use [`ClientArguments`] and [`report_error`] to behave like the built-in ones.
+//! can use [`ClientArguments`] and [`report_error`] to behave like the built-in ones. With [`DeploymentCommand`] it also
+//! runs many groups.
 
 mod address_probe;
 mod arguments;
 mod backup;
 mod bootstrap;
 mod certificate;
+mod child_processes;
 mod cluster;
+mod deployment;
 mod handover;
 mod init;
 mod inspect;
@@ -68,6 +71,7 @@ use clap::Parser;
 use vsrlog::StateMachine;
 
 pub use self::arguments::{ClientArguments, ConfigArguments, parse_next_position};
+pub use self::deployment::DeploymentCommand;
 #[doc(inline)]
 pub use self::output::{format_table, format_timestamp};
 pub use self::process::{

@@ -64,7 +64,7 @@ pub(crate) fn run_command<S: StateMachine>(
     create_state_machine: impl FnOnce() -> anyhow::Result<S>,
 ) -> anyhow::Result<()> {
     install_progress_logger();
-    let config = arguments.config.load_config()?;
+    let config = arguments.config.load_cluster_config()?;
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
     let configured =
         config.iter_replicas().map(|(id, config)| (id, config.address.clone())).collect();

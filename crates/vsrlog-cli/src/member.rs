@@ -113,7 +113,7 @@ pub(crate) fn run_command(command: &Command) -> anyhow::Result<()> {
             &selection.common
         }
     };
-    let config = arguments.client.config.load_config()?;
+    let config = arguments.client.config.load_cluster_config()?;
     arguments.client.run_with_config(&config.to_operator_config(), async |client| {
         let mut client = client.clone();
         if arguments.allow_history_loss {

@@ -31,8 +31,8 @@ pub use vsrlog_format::types::{OpNumber, ReplicaId, Timestamp};
 #[doc(hidden)]
 pub use crate::client::StreamCursor;
 pub use crate::client::{
-    Call, Client, ClientError, ClientOptions, Coalescer, Connector, Event, Position, Record,
-    Subscription, TypedClient, TypedReply, Wait, Watch,
+    Call, Client, ClientError, ClientOptions, Coalescer, Connector, DeploymentClient, Event,
+    GroupOptions, Position, Record, Subscription, TypedClient, TypedReply, Wait, Watch,
 };
 #[doc(hidden)]
 pub use crate::config::parse_toml;
@@ -61,6 +61,7 @@ pub mod encoding {
 
 /// The causes within the errors of clients and replicas.
 pub mod errors {
+    pub use vsrlog_catalog::{CatalogError, NodeShortage};
     pub use vsrlog_core::FatalError;
     pub use vsrlog_executor::state_machine::UnsupportedVersion;
     pub use vsrlog_executor::typed::EncodingError;
@@ -83,6 +84,14 @@ pub mod routing {
     pub use vsrlog_format::route::{GroupRoute, NodeId, RouteMember};
 
     pub use crate::client::{RouteFuture, RouteSource, Router};
+}
+
+/// What a [`DeploymentClient`] lists.
+pub mod catalog {
+    pub use vsrlog_catalog::{
+        GroupRecord, GroupSpecification, GroupState, Move, NodeLocation, NodeRecord, NodeReport,
+        NodeState, NodeSummary,
+    };
 }
 
 /// The types with which a client library uses a [`Coalescer`] or a long poll.
@@ -119,6 +128,6 @@ pub mod tuning {
     pub use vsrlog_transport::CongestionControl;
 
     pub use crate::config::{
-        ArchiveConfig, CONFIG_FILE_NAME, NetworkConfig, ReplicaConfig, StorageConfig,
+        ArchiveConfig, CONFIG_FILE_NAME, CatalogConfig, NetworkConfig, ReplicaConfig, StorageConfig,
     };
 }

@@ -55,12 +55,13 @@ find_failure() {
     awk '/^seed [0-9]+ failed: / && !count++ { sub(/^seed /, ""); sub(/ failed:/, ""); print }' <<<"$output"
 }
 
-# Succeeds if the test $1 of tests/hazards, of the core, of the plain log, of positions, of the embedded store or of the ledger has the result $2.
+# Succeeds if the test $1 of tests/hazards, of the core, of the plain log, of positions, of the embedded store, of the catalog or of the ledger has the result $2.
 has_test_result() {
     local output target=(-p vsrlog-sim --test hazards) name=${1#store::}
     [[ $1 != plain_log::* ]] || target=(-p vsrlog --lib)
     [[ $1 != positions::* ]] || target=(-p vsrlog --test cluster)
     [[ $1 != replica::* ]] || target=(-p vsrlog-core --lib)
+    [[ $1 != catalog::* ]] || target=(-p vsrlog-catalog --test simulation) name=${1#catalog::}
     [[ $1 != store::* ]] || target=(-p vsrlog-cli --test store)
     [[ $1 != jobs::* && $1 != payment_model::* && $1 != staging::* ]] || target=(-p fernhollow --test state_machine)
     [[ $1 != commands::import::* ]] || target=(-p fernhollow --bin fernhollow)

@@ -187,6 +187,7 @@ fn create_directories(config: &Config, directory: &Path) -> Result<CreatedPaths,
         created.create_directory(path)?;
         format_initial_directory(config, replica, path)?;
     }
+    config.nodes.iter().try_for_each(|node| created.create_directory(&node.data_directory))?;
     Ok(created)
 }
 

@@ -12,8 +12,11 @@ use crate::create::{
     CreateError, create_configured_files, create_io_error, format_initial_directory, sync_directory,
 };
 
-/// Like [`create_cluster`](crate::create_cluster), for nodes. It creates no data directories, and the configuration has
-/// the slower timers and the smaller files and caches with which a node can afford a thousand groups.
+/// Like [`create_cluster`](crate::create_cluster), for nodes. The configuration has the slower timers and the smaller
+/// files and caches with which a node can afford a thousand groups. The nodes must be in one zone or in at least three.
+///
+/// Each node gets a directory `node-N`, and up to five of those hold an initial directory of the catalog. Move each to its
+/// machine, and keep no copy.
 pub fn create_deployment(
     directory: impl AsRef<Path>,
     locations: &[ReplicaLocation],
@@ -29,6 +32,7 @@ pub fn create_deployment(
     config.nodes = locations.iter().cloned().map(ReplicaConfig::from).collect();
     config.complete_paths(&directory);
     config.validate()?;
+    config.check_node_zones()?;
     create_configured_files(config, &directory, |config| {
         let Config { protocol, storage, .. } = config;
         (protocol.heartbeat_interval_ms, protocol.suspicion_timeout_ms) = (100, 1_500);
@@ -36,8 +40,16 @@ pub fn create_deployment(
         protocol.log_cache_bytes = 4 << 20;
         (storage.segment_size_mib, storage.spare_segment_count) = (1, 1);
         (storage.checkpoint_interval_mib, storage.log_retention_mib) = (Some(32), 16);
-        Ok(())
+        format_catalog(config)
     })
+}
+
+fn format_catalog(config: &Config) -> Result<(), CreateError> {
+    let zones: Vec<_> = config.nodes.iter().map(|node| node.zone).collect();
+    let nodes = vsrlog_catalog::select_catalog_nodes(&zones);
+    let routes = config.list_catalog_routes(|node| nodes.contains(&node));
+    let catalog_config = config.to_group_config(&routes[0])?;
+    nodes.into_iter().try_for_each(|node| format_group(&catalog_config, node))
 }
 
 /// Returns a random id for a new group. Store it, because it is the group's only name.

@@ -1,4 +1,4 @@
-//! A replica's HTTP endpoint: `/metrics`, `/health` and `/ready`.
+//! A replica's or a node's HTTP endpoint: `/metrics`, `/health` and `/ready`.
 //!
 //! By default it has the TCP port with the number of the replica's UDP port, so replicas that can share
 //! a machine have distinct endpoints without further configuration. It is not authenticated, and
@@ -19,7 +19,8 @@ use hyper_util::rt::TokioIo;
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
-use vsrlog::{Config, Replica, ReplicaId};
+use vsrlog::node::DeploymentNode;
+use vsrlog::{Replica, ReplicaConfig};
 
 use super::metrics::{METRICS_CONTENT_TYPE, format_metrics};
 
@@ -45,19 +46,24 @@ pub(super) struct Endpoint {
     address: Option<anyhow::Result<SocketAddr>>,
 }
 
+/// What the process runs.
+pub(super) enum Server {
+    Replica(Arc<Replica>),
+    Node(Arc<DeploymentNode>),
+}
+
 #[derive(Default)]
 struct State {
-    /// Why `replica` is empty.
+    /// Why `server` is empty.
     wait_reason: Mutex<&'static str>,
-    replica: OnceLock<Arc<Replica>>,
+    server: OnceLock<Server>,
 }
 
 impl Endpoint {
     /// Fails if an explicit address cannot be bound. The default address never prevents a start.
     pub(super) async fn start_server(
         arguments: &EndpointArguments,
-        config: &Config,
-        id: ReplicaId,
+        config: Option<&ReplicaConfig>,
     ) -> anyhow::Result<Self> {
         let state = Arc::<State>::default();
         let serve_address = async |address: String| {
@@ -67,7 +73,7 @@ impl Endpoint {
             tokio::spawn(accept_connections(listener, Arc::clone(&state)));
             anyhow::Ok(address)
         };
-        let address = match (arguments.http_address.clone(), config.replicas.get(id.to_index())) {
+        let address = match (arguments.http_address.clone(), config) {
             (Some(address), _) => Some(Ok(serve_address(address).await?)),
             (None, Some(replica)) if !arguments.no_http => {
                 let udp_address = replica.listen_address.as_ref().unwrap_or(&replica.address);
@@ -84,8 +90,8 @@ impl Endpoint {
 
     /// The address is logged only here, because a port that is in use is usually explained by the error
     /// of a replica that does not start.
-    pub(super) fn attach_replica(self, replica: &Arc<Replica>) {
-        let _ = self.state.replica.set(Arc::clone(replica));
+    pub(super) fn attach_server(self, server: Server) {
+        let _ = self.state.server.set(server);
         match self.address {
             Some(Ok(address)) => {
                 tracing::info!("serving /metrics, /health and /ready at http://{address}");
@@ -133,8 +139,12 @@ async fn accept_connections(listener: TcpListener, state: Arc<State>) {
 impl State {
     fn check_readiness(&self) -> Result<(), String> {
         let wait_reason = *self.wait_reason.lock().unwrap_or_else(PoisonError::into_inner);
-        let status = self.replica.get().ok_or(wait_reason)?.get_status();
-        status.wait_reason.map_or(Ok(()), |reason| Err(reason.to_string()))
+        match self.server.get().ok_or(wait_reason)? {
+            Server::Replica(replica) => {
+                replica.get_status().wait_reason.map_or(Ok(()), |reason| Err(reason.to_string()))
+            }
+            Server::Node(node) => node.get_status().check_readiness(),
+        }
     }
 
     fn answer_request<B>(&self, request: &Request<B>) -> Response<String> {
@@ -149,7 +159,7 @@ impl State {
                 Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
                 Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
             },
-            "/metrics" => match format_metrics(self.replica.get().map(|replica| &**replica)) {
+            "/metrics" => match format_metrics(self.server.get()) {
                 Ok(text) => {
                     content_type = METRICS_CONTENT_TYPE;
                     (StatusCode::OK, text)

@@ -2,6 +2,7 @@
 
 mod endpoint;
 mod metrics;
+pub(crate) mod node;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use vsrlog::formation::{wait_for_compatible_peer, wait_for_formation};
 use vsrlog::storage::{FileDisk, discard_unreadable_tail};
 use vsrlog::{Config, Replica, ReplicaId, ReplicaOptions, StateMachine};
 
-use self::endpoint::{Endpoint, EndpointArguments};
+use self::endpoint::{Endpoint, EndpointArguments, Server};
 pub use self::metrics::register_metrics;
 use crate::arguments::ConfigArguments;
 use crate::process::{install_logger, install_server_logger, run_async, watch_stop_signals};
@@ -61,7 +62,7 @@ pub(crate) fn run_command<S: StateMachine + Send + 'static>(
 ) -> anyhow::Result<()> {
     // Loading the configuration warns of removed keys.
     install_logger(SERVER_LOG_FILTER);
-    let (config, id) = (arguments.config.load_config()?, ReplicaId(arguments.replica));
+    let (config, id) = (arguments.config.load_cluster_config()?, ReplicaId(arguments.replica));
     // The start itself reports an unknown id.
     if arguments.discard_unreadable_tail
         && let Some(replica) = config.replicas.get(id.to_index())
@@ -107,7 +108,8 @@ fn run_process<S: StateMachine + Send + 'static>(
             }
         }
         // Opening a large log takes seconds, during which health checks must succeed.
-        let endpoint = Endpoint::start_server(&arguments.endpoint, &config, id).await?;
+        let endpoint =
+            Endpoint::start_server(&arguments.endpoint, config.replicas.get(id.to_index())).await?;
         let mut end_of_input = pin!(wait_for_end_of_input());
         let wait_for_cluster = async {
             endpoint.set_wait_reason("the replica has no cluster id, and waits for `bootstrap`");
@@ -123,7 +125,7 @@ fn run_process<S: StateMachine + Send + 'static>(
         endpoint.set_wait_reason("the replica is opening its log");
         let start = move || Replica::start(&config, id, options, state_machine);
         let replica = Arc::new(spawn_blocking(start).await??);
-        endpoint.attach_replica(&replica);
+        endpoint.attach_server(Server::Replica(Arc::clone(&replica)));
         tokio::select! {
             result = replica.wait_async() => result?,
             () = stop_signal => replica.shutdown()?,

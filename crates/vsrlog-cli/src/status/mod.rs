@@ -17,7 +17,9 @@ use tokio::time::sleep;
 use vsrlog::{Client, Config};
 
 pub(crate) use self::report::{ClusterStatus, list_storage_notes};
-use crate::arguments::{CLIENT_LOG_FILTER, ConfigArguments, TIMEOUT_VARIABLE, create_connector};
+use crate::arguments::{
+    CLIENT_LOG_FILTER, ConfigArguments, GroupArguments, TIMEOUT_VARIABLE, create_connector,
+};
 use crate::process::{install_logger, run_async};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,6 +31,8 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[J";
 pub struct Arguments {
     #[command(flatten)]
     config: ConfigArguments,
+    #[command(flatten)]
+    group: GroupArguments,
     /// Print a JSON object instead of a table; with --watch, one per line.
     #[arg(long)]
     json: bool,
@@ -45,11 +49,12 @@ pub struct Arguments {
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     install_logger(CLIENT_LOG_FILTER);
-    let mut config = arguments.config.load_config()?;
+    let timeout = Duration::from_millis(arguments.timeout_ms.into());
+    let mut config = arguments.group.select_group(arguments.config.load_config()?, timeout)?;
     if config.check_cluster_id().is_err() {
         config.cluster_id = run_async(formation::find_cluster_id(&config, &arguments))?;
     }
-    let connector = create_connector(&config, Duration::from_millis(arguments.timeout_ms.into()))?;
+    let connector = create_connector(&config, timeout)?;
     run_async(async {
         let client = connector.connect_in_background()?;
         let result = if arguments.watch {

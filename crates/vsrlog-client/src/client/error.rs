@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use vsrlog_catalog::CatalogError;
 use vsrlog_client_core::{CallError, Execution};
 use vsrlog_core::WaitReason;
 use vsrlog_executor::typed::EncodingError;
@@ -85,6 +86,9 @@ pub enum ClientError {
     /// The deployment has no group `name`, or the group that the client had opened under it is deleted.
     #[error("the group {name:?} does not exist, or was deleted; the call had no effect")]
     UnknownGroup { name: String },
+    /// The catalog of the deployment has refused the call.
+    #[error(transparent)]
+    Catalog(CatalogError),
     /// None of `addresses` accepted a connection within `timeout`.
     #[error(
         "no replica accepted a connection within {timeout:?}; tried UDP addresses {addresses:?}"
@@ -116,6 +120,15 @@ pub enum ClientError {
     /// The status of `replica` is of another version; `message` is the parse error.
     #[error("cannot parse the status of replica {replica}: {message}")]
     InvalidStatus { replica: ReplicaId, message: String },
+}
+
+impl From<CatalogError> for ClientError {
+    fn from(error: CatalogError) -> Self {
+        match error {
+            CatalogError::UnknownGroup(name) => Self::UnknownGroup { name },
+            error => Self::Catalog(error),
+        }
+    }
 }
 
 /// Returns the message of one step's `error`, without its statement that the call had no effect.

@@ -125,6 +125,28 @@ impl Client {
         .await
     }
 
+    /// Proposes `members` for the epoch after that of `expected`, and for no later one. It succeeds once that epoch has
+    /// ended, possibly by another change.
+    #[doc(hidden)]
+    pub async fn replace_membership(
+        &self,
+        expected: &Membership,
+        members: Vec<Member>,
+    ) -> Result<Membership, ClientError> {
+        let command = OperatorCommand::ChangeMembership(MembershipChange {
+            epoch: expected.get_epoch(),
+            members,
+            // Fewer than three voters are a single point of failure before the change too.
+            allows_single_point_of_failure: expected.get_voter_count() < 3,
+            allows_fewer_copies: false,
+            allows_history_loss: false,
+        });
+        self.repeat_command(|membership| {
+            Ok((membership.get_epoch() == expected.get_epoch()).then(|| command.clone()))
+        })
+        .await
+    }
+
     /// Stores the number of disks that may be silently rolled back at the same time, which replaces
     /// [`ProtocolConfig::rollback_tolerance`](crate::tuning::ProtocolConfig) on every replica. A higher value needs so many
     /// members that `tolerance` rollbacks cannot undo it, and is not proposed until they answer this client.

@@ -3,6 +3,7 @@
 mod coalescer;
 mod connector;
 mod cursor;
+mod deployment;
 mod driver;
 mod error;
 mod fetch_size;
@@ -40,6 +41,7 @@ use vsrlog_format::types::{OpNumber, ReplicaId, StateMachineName};
 pub use self::coalescer::{CoalescedCall, CoalescedReply, Coalescer, RequestEncoder};
 pub use self::connector::{ClientOptions, Connector};
 pub use self::cursor::StreamCursor;
+pub use self::deployment::{CatalogSession, DeploymentClient, GroupOptions, reject_answer};
 use self::driver::{CallKind, Driver};
 pub use self::error::ClientError;
 use self::lineage::TimelineCache;
@@ -91,12 +93,18 @@ impl Drop for DriverOwner {
 impl Client {
     /// Connects with the default options. See [`Connector::connect`].
     pub async fn connect(config: &Config) -> Result<Self, ClientError> {
-        if ClientRuntime::find_current().is_none() {
-            return Connector::new(config, Default::default())?.connect().await;
+        Self::connect_with_options(config.clone(), Default::default()).await
+    }
+
+    async fn connect_with_options(
+        config: Config,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
+        let create_connector = move || Connector::new(&config, options);
+        match ClientRuntime::find_current() {
+            Some(_) => Connector::create_off_thread(create_connector).await?.connect().await,
+            None => create_connector()?.connect().await,
         }
-        let config = config.clone();
-        let create_connector = move || Connector::new(&config, Default::default());
-        Connector::create_off_thread(create_connector).await?.connect().await
     }
 
     /// Returns the time after which a call fails.

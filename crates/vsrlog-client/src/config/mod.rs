@@ -5,6 +5,7 @@
 
 mod address;
 mod archive;
+mod catalog;
 mod group;
 mod listen_address;
 mod new_replica;
@@ -29,6 +30,7 @@ use vsrlog_transport::CertificateError;
 use self::address::Address;
 pub(crate) use self::address::{check_address, resolve_addresses};
 pub use self::archive::ArchiveConfig;
+pub use self::catalog::CatalogConfig;
 pub use self::group::GROUP_DIRECTORY;
 pub(crate) use self::group::check_member_nodes;
 pub use self::new_replica::ReplicaLocation;
@@ -99,6 +101,13 @@ pub struct Config {
         serialize_with = "tuning::serialize_overrides"
     )]
     pub network: NetworkConfig,
+    /// How the catalog of a deployment places replicas.
+    #[serde(
+        default,
+        skip_serializing_if = "is_default",
+        serialize_with = "tuning::serialize_overrides"
+    )]
+    pub catalog: CatalogConfig,
     /// Where old history moves. Without an archive, every replica keeps all of it.
     pub archive: Option<ArchiveConfig>,
 }
@@ -234,6 +243,7 @@ impl Config {
             protocol: ProtocolConfig::default(),
             storage: StorageConfig::default(),
             network: NetworkConfig::default(),
+            catalog: CatalogConfig::default(),
             archive: None,
         };
         config.complete_paths(directory);
@@ -324,6 +334,7 @@ impl Config {
         self.protocol.validate().map_err(|error| format!("protocol.{error}"))?;
         self.storage.check_values(&self.protocol)?;
         self.archive.as_ref().map(ArchiveConfig::parse_location).transpose()?;
+        self.catalog.check_values()?;
         self.network.check_values()
     }
 

@@ -190,6 +190,15 @@ impl Node {
         self.lifecycle.wait_until_stopped()
     }
 
+    pub(crate) async fn wait_async(&self) -> Result<(), ReplicaError> {
+        self.lifecycle.wait_until_stopped_async().await
+    }
+
+    /// Stops the replicas as dropping each would, and does not wait.
+    pub(crate) fn request_stop(&self) {
+        self.lifecycle.request_stop();
+    }
+
     /// [Shuts down](Replica::shutdown) all replicas at once, stops the node, and [waits](Self::wait). Each replica has
     /// its own result.
     pub fn shutdown(&self) -> Result<(), ReplicaError> {

@@ -76,6 +76,7 @@ fn documented_configuration_loads_and_every_key_is_documented() {
         serde_json::to_value(&config.protocol),
         serde_json::to_value(&config.storage),
         serde_json::to_value(&config.network),
+        serde_json::to_value(&config.catalog),
     ] {
         for key in table.unwrap().as_object().unwrap().keys() {
             assert!(page.contains(&format!("| `{key}` |")), "{key} is not documented");

@@ -13,7 +13,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use vsrlog::PlainLog;
-use vsrlog_cli::{OperatorCommand, report_error};
+use vsrlog_cli::{DeploymentCommand, OperatorCommand, report_error};
 
 /// A replicated, ordered, durable log.
 #[derive(Parser)]
@@ -39,6 +39,8 @@ enum Command {
     Retention(retention::Arguments),
     #[command(flatten)]
     Operator(OperatorCommand),
+    #[command(flatten)]
+    Deployment(DeploymentCommand),
 }
 
 fn main() -> ExitCode {
@@ -52,6 +54,7 @@ fn main() -> ExitCode {
         Command::Trim(arguments) => retention::run_trim(arguments),
         Command::Retention(arguments) => retention::run_command(arguments),
         Command::Operator(command) => command.run_command(|| Ok(PlainLog::default())),
+        Command::Deployment(command) => command.run_command(|| Ok(PlainLog::default())),
     };
     result.map_or_else(|error| report_error(&error), |()| ExitCode::SUCCESS)
 }

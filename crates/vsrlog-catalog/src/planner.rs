@@ -1,0 +1,209 @@
+//! Proposes the next changes of the catalog. A proposal may be outdated when it is applied, and is then refused.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use vsrlog_format::route::{NodeId, RouteMember};
+use vsrlog_format::types::{Checksum, ClusterId, ReplicaId};
+
+use crate::catalog::{Catalog, Request};
+use crate::placement::Placement;
+use crate::records::{CATALOG_NAME, GroupRecord, GroupState, NodeState};
+
+/// Bounds the size of a plan, and the number of simultaneous formations.
+const MAX_REQUEST_COUNT: usize = 128;
+/// The number of replicas that a node copies at a time.
+const MAX_INCOMING_COUNT: usize = 4;
+/// A formation whose nodes all run can still be stuck, as when they cannot reach each other.
+const FORMATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct Planner<'a> {
+    catalog: &'a Catalog,
+    placement: Placement<'a>,
+    replacement_timeout: Duration,
+    requests: Vec<Request>,
+}
+
+/// Returns at most one request for each group. `nonce` is random, and makes the ids of new groups unique.
+pub(crate) fn plan_changes(
+    catalog: &Catalog,
+    replacement_timeout: Duration,
+    nonce: u128,
+) -> Vec<Request> {
+    if catalog.find_named_group(CATALOG_NAME).is_none() {
+        return Vec::new();
+    }
+    let placement = Placement::new(catalog);
+    let mut planner = Planner { catalog, placement, replacement_timeout, requests: Vec::new() };
+    planner.plan_removals();
+    planner.plan_creations(nonce);
+    // Repairs come first, because they compete with balancing for the same targets.
+    let groups = catalog.groups.values();
+    let healthy_groups: Vec<_> = groups.filter(|group| planner.plan_repair(group)).collect();
+    let moved_ids = planner.balance_replicas(&healthy_groups);
+    for group in healthy_groups {
+        if !moved_ids.contains(&group.route.group_id) {
+            planner.balance_primary(group);
+        }
+    }
+    planner.requests.truncate(MAX_REQUEST_COUNT);
+    planner.requests
+}
+
+impl Planner<'_> {
+    /// Returns whether `node` should have no replicas.
+    fn is_leaving(&self, node: NodeId) -> bool {
+        self.catalog.nodes[&node].state != NodeState::Active
+            || self.catalog.measure_silence(node) > self.replacement_timeout
+    }
+
+    fn plan_removals(&mut self) {
+        for (&node, record) in &self.catalog.nodes {
+            // A running node first deletes its directories.
+            let is_needed = |group: &GroupRecord| match self.catalog.is_running(node) {
+                true => group.involves_node(node),
+                false => group.has_member(node),
+            };
+            if record.state == NodeState::Draining && !self.catalog.groups.values().any(is_needed) {
+                self.requests.push(Request::RemoveNode { node });
+            }
+        }
+    }
+
+    fn plan_creations(&mut self, nonce: u128) {
+        let mut forming_count =
+            self.catalog.groups.values().filter(|group| group.is_forming()).count();
+        let mut pending_groups: Vec<_> = self.catalog.pending_groups.iter().collect();
+        pending_groups.sort_by_key(|(_, pending)| pending.generation);
+        for (name, pending) in pending_groups {
+            if forming_count >= MAX_REQUEST_COUNT / 2 {
+                return;
+            }
+            let Ok(nodes) = self.placement.select_nodes(&pending.specification) else { continue };
+            let get_primary_count = |&node: &NodeId| self.placement.get_load(node).primary_count;
+            let preferred_primary =
+                nodes.iter().copied().min_by_key(get_primary_count).expect("a group has a replica");
+            for &node in &nodes {
+                self.placement.update_load(node, |load| {
+                    load.replica_count += 1;
+                    load.primary_count += usize::from(node == preferred_primary);
+                });
+            }
+            let generation = pending.generation;
+            self.requests.push(Request::PlaceGroup {
+                name: name.clone(),
+                generation,
+                group_id: ClusterId(Checksum::compute_salted(generation, &nonce.to_le_bytes()).0),
+                members: (0..).map(ReplicaId).zip(nodes).collect(),
+                preferred_primary,
+            });
+            forming_count += 1;
+        }
+    }
+
+    /// Plans what a failed or leaving node requires of `group`. Returns whether it is active on running nodes that stay.
+    fn plan_repair(&mut self, group: &GroupRecord) -> bool {
+        let (catalog, group_id, members) =
+            (self.catalog, group.route.group_id, &group.route.members);
+        match &group.state {
+            GroupState::Forming { boots, start_time, .. } => {
+                let has_ended = |(&node, &boot_id)| {
+                    let report = catalog.nodes[&node].report.as_ref();
+                    !catalog.is_running(node)
+                        || report.is_none_or(|report| report.boot_id != boot_id)
+                };
+                if boots.iter().any(has_ended) || catalog.time > *start_time + FORMATION_TIMEOUT {
+                    self.requests.push(Request::AbandonFormation { group_id });
+                }
+            }
+            GroupState::Moving(current_move) if !current_move.is_cancelled => {
+                let node = current_move.target.node;
+                let report = catalog.nodes[&node].report.as_ref();
+                // The move must not delay the replacement of another member, which may be waiting for a running target.
+                if self.is_leaving(node)
+                    || !catalog.is_running(node)
+                        && members.iter().any(|member| self.is_leaving(member.node))
+                    || report.is_some_and(|report| !report.has_disk_space)
+                {
+                    self.requests.push(Request::CancelMove { group_id, move_id: current_move.id });
+                }
+            }
+            GroupState::Active if catalog.has_running_majority(group) => {
+                let mut sources: Vec<_> =
+                    members.iter().filter(|member| self.is_leaving(member.node)).collect();
+                sources.sort_by_key(|member| catalog.is_running(member.node));
+                if sources.is_empty() {
+                    return members.iter().all(|member| catalog.is_running(member.node));
+                }
+                sources.into_iter().any(|source| self.plan_move(group, source, usize::MAX));
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// Returns whether it has planned to replace `source` with a node that has fewer than `replica_limit` replicas.
+    fn plan_move(
+        &mut self,
+        group: &GroupRecord,
+        source: &RouteMember,
+        replica_limit: usize,
+    ) -> bool {
+        // A move waits for the best target, because one to the second best would be followed by another.
+        let Some((replica, target)) = (self.placement.select_target(group, source, replica_limit))
+            .filter(|&(_, node)| self.placement.get_load(node).incoming_count < MAX_INCOMING_COUNT)
+        else {
+            return false;
+        };
+        let primary_count = usize::from(group.preferred_primary == source.node);
+        self.placement.update_load(source.node, |load| {
+            load.replica_count -= 1;
+            load.primary_count -= primary_count;
+        });
+        self.placement.update_load(target, |load| {
+            load.replica_count += 1;
+            load.primary_count += primary_count;
+            load.incoming_count += 1;
+        });
+        let (group_id, generation) = (group.route.group_id, group.route.generation);
+        let source = source.node;
+        self.requests.push(Request::StartMove { group_id, generation, source, target, replica });
+        true
+    }
+
+    /// Moves at most one replica from each node, starting with the most loaded, and returns the ids of their groups. The
+    /// catalog stays where it is, because clients must search for it.
+    fn balance_replicas(&mut self, groups: &[&GroupRecord]) -> BTreeSet<ClusterId> {
+        let mut node_replicas = BTreeMap::<_, Vec<_>>::new();
+        for &group in groups.iter().filter(|group| !group.is_catalog()) {
+            for member in &group.route.members {
+                let replica_count = self.placement.get_load(member.node).replica_count;
+                node_replicas
+                    .entry((replica_count, member.node))
+                    .or_default()
+                    .push((group, member));
+            }
+        }
+        let mut moved_ids = BTreeSet::new();
+        for ((replica_count, _), replicas) in node_replicas.into_iter().rev() {
+            let moved_replica = replicas.into_iter().find(|(group, source)| {
+                !moved_ids.contains(&group.route.group_id)
+                    && self.plan_move(group, source, replica_count - 1)
+            });
+            moved_ids.extend(moved_replica.map(|(group, _)| group.route.group_id));
+        }
+        moved_ids
+    }
+
+    fn balance_primary(&mut self, group: &GroupRecord) {
+        let get_primary_count = |&node: &NodeId| self.placement.get_load(node).primary_count;
+        let nodes = group.route.members.iter().map(|member| member.node);
+        let node = nodes.min_by_key(get_primary_count).expect("an active group has a member");
+        if get_primary_count(&node) + 1 < get_primary_count(&group.preferred_primary) {
+            self.placement.update_load(group.preferred_primary, |load| load.primary_count -= 1);
+            self.placement.update_load(node, |load| load.primary_count += 1);
+            let (group_id, generation) = (group.route.group_id, group.route.generation);
+            self.requests.push(Request::PreferPrimary { group_id, generation, node });
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! What the catalog records about nodes and groups.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vsrlog_format::route::{GroupRoute, NodeId, RouteMember};
+use vsrlog_format::types::{BootId, ReplicaId};
+
+/// The name in the route of the catalog's own group. No other group can have it.
+pub const CATALOG_NAME: &str = "";
+/// The interval at which each node submits a [`NodeReport`].
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// A node without a report for this long is *silent*. It gets no new replicas, and keeps those that it has.
+pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Where a node runs. It never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeLocation {
+    /// Its `host:port`.
+    pub address: String,
+    /// Its failure domain.
+    pub zone: u8,
+}
+
+impl NodeLocation {
+    /// Returns the member with the id `replica` on `node`, which has this location.
+    pub fn to_member(&self, replica: ReplicaId, node: NodeId) -> RouteMember {
+        RouteMember { replica, node, address: self.address.clone(), zone: self.zone }
+    }
+}
+
+/// What a node says about itself in each heartbeat.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// A random number that it draws at each start.
+    pub boot_id: BootId,
+    /// The names of the state machines that it can run.
+    pub state_machines: BTreeSet<String>,
+    /// The number of replicas above which it gets no more.
+    pub max_replica_count: usize,
+    /// Whether its disk has space for more replicas.
+    pub has_disk_space: bool,
+    /// Whether it has recently failed to create a replica.
+    pub has_creation_failure: bool,
+    /// The number of its replicas that are primaries.
+    pub primary_count: usize,
+    /// The number of its replicas that are not ready.
+    pub unready_count: usize,
+}
+
+/// What an operator has decided about a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// It may get replicas.
+    Active,
+    /// Its replicas move to other nodes, and then it is removed.
+    Draining,
+    /// It has left the deployment permanently.
+    Removed,
+}
+
+/// A node of the deployment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    /// Where it runs.
+    pub location: NodeLocation,
+    /// Whether it may get replicas.
+    pub state: NodeState,
+    /// Its last report, unless it has never run.
+    pub report: Option<NodeReport>,
+    /// The catalog's running time at that report, which excludes the catalog's own outages.
+    pub report_time: Duration,
+}
+
+/// What the creator of a group chooses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupSpecification {
+    /// The name of its state machine.
+    pub state_machine: String,
+    /// The number of its voters.
+    pub replica_count: usize,
+}
+
+/// The replacement of one member of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// The generation in which it started.
+    pub id: u64,
+    /// The member that leaves.
+    pub source: RouteMember,
+    /// The member that joins.
+    pub target: RouteMember,
+    /// Whether the move is undone, unless `target` has already become a voter.
+    pub is_cancelled: bool,
+}
+
+/// The phase of a group's life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupState {
+    /// Its members create their initial directories, and start its first view, which needs all of them. No client
+    /// can open it yet.
+    Forming {
+        /// The only boot of each member that may create its directory.
+        boots: BTreeMap<NodeId, BootId>,
+        /// The members whose replicas have become ready.
+        ready_nodes: BTreeSet<NodeId>,
+        /// The catalog's running time at the placement.
+        start_time: Duration,
+    },
+    /// It runs on the members of its route.
+    Active,
+    /// It runs, and replaces a member.
+    Moving(Move),
+    /// It has no members, and its record stays until each tombstone is confirmed.
+    Deleted,
+}
+
+/// A group that has been placed on nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupRecord {
+    /// Its voters, as of the last finished move. The generation is that of the last change of this record.
+    pub route: GroupRoute,
+    /// The name of its state machine.
+    pub state_machine: String,
+    /// Its phase.
+    pub state: GroupState,
+    /// The member that should be its primary.
+    pub preferred_primary: NodeId,
+    /// The nodes that must delete their directory of this group, each with the generation of that decision.
+    pub tombstones: BTreeMap<NodeId, u64>,
+}
+
+impl GroupRecord {
+    /// Returns the move that is in progress.
+    pub fn find_move(&self) -> Option<&Move> {
+        match &self.state {
+            GroupState::Moving(current_move) => Some(current_move),
+            _ => None,
+        }
+    }
+
+    /// Iterates over the members of the route and the target of a move.
+    pub fn iter_members(&self) -> impl Iterator<Item = &RouteMember> {
+        self.route.members.iter().chain(self.find_move().map(|current_move| &current_move.target))
+    }
+
+    /// Returns the route that includes the target of a move.
+    pub fn to_complete_route(&self) -> GroupRoute {
+        GroupRoute { members: self.iter_members().cloned().collect(), ..self.route.clone() }
+    }
+
+    /// Returns whether `node` should run a replica.
+    pub fn has_member(&self, node: NodeId) -> bool {
+        self.iter_members().any(|member| member.node == node)
+    }
+
+    /// Returns whether `node` may have a directory of the group.
+    pub fn involves_node(&self, node: NodeId) -> bool {
+        self.has_member(node) || self.tombstones.contains_key(&node)
+    }
+
+    /// Returns whether its state is [`GroupState::Forming`].
+    pub fn is_forming(&self) -> bool {
+        matches!(self.state, GroupState::Forming { .. })
+    }
+
+    /// Returns whether clients may use the group.
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, GroupState::Active | GroupState::Moving(_))
+    }
+
+    /// Returns whether this is the catalog's own group.
+    pub fn is_catalog(&self) -> bool {
+        self.route.name == CATALOG_NAME
+    }
+
+    /// Returns what its creator has chosen.
+    pub fn to_specification(&self) -> GroupSpecification {
+        let state_machine = self.state_machine.clone();
+        GroupSpecification { state_machine, replica_count: self.route.members.len() }
+    }
+}
