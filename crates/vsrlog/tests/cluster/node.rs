@@ -354,7 +354,8 @@ fn bad_groups_are_refused_with_their_cause() {
     assert_error(&result.unwrap_err(), "use Node::start_replica");
     let group_directory = group.replicas[0].data_directory.parent().unwrap();
     assert!(matches!(format_group(&group, NodeId(0)), Err(CreateError::AlreadyExists(_))));
-    assert_eq!(fs::read_dir(group_directory).unwrap().count(), 1);
+    // The other directory is the catalog's.
+    assert_eq!(fs::read_dir(group_directory).unwrap().count(), 2);
     assert_error(&format_group(&group, NodeId(1)).unwrap_err(), "node 1 is no member");
 
     let start_replica = |index: usize, group: &Config| {
