@@ -51,6 +51,7 @@ pub fn check_fragments(input: &[u8]) -> bool {
             for port in 0..source_count {
                 let source = SocketAddr::from(([127, 0, 0, 1], port as u16));
                 let Some(packet) = reassembler.push_datagram(source, datagram) else { continue };
+                let packet = packet.bytes;
                 assert!(is_patched || packet == packets[*id], "packet {id} has changed");
                 is_delivered[*id] |= packet == packets[*id];
             }
