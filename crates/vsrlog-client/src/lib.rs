@@ -111,7 +111,7 @@ pub mod operator {
 pub mod status {
     pub use vsrlog_checkpoint::history_store::HistoryStatus;
     pub use vsrlog_core::{
-        CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, LibraryVersions, ReplicaStatus,
+        CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, LibraryVersions, LinkStatus, ReplicaStatus,
         TransferProgress, WaitReason,
     };
     pub use vsrlog_format::memory::MemoryStatus;

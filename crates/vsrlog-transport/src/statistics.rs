@@ -1,6 +1,10 @@
 //! Counters of events that the transport handles by itself.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use crate::link::LinkId;
 
 #[derive(Default)]
 pub(crate) struct Counter(AtomicU64);
@@ -8,6 +12,30 @@ pub(crate) struct Counter(AtomicU64);
 impl Counter {
     pub(crate) fn add(&self, count: u64) {
         self.0.fetch_add(count, Ordering::Relaxed);
+    }
+}
+
+/// The totals of the link to one replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkLoss {
+    /// Sent packets that QUIC declared lost.
+    pub lost_packet_count: u64,
+    /// Received packets that needed a recovery shard.
+    pub restored_packet_count: u64,
+}
+
+impl Counters {
+    fn lock_link_losses(&self) -> MutexGuard<'_, BTreeMap<LinkId, LinkLoss>> {
+        self.link_losses.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn update_link_loss(&self, link: LinkId, update: impl FnOnce(&mut LinkLoss)) {
+        update(self.lock_link_losses().entry(link).or_default());
+    }
+
+    /// Returns the totals of each link between replicas that has had a loss, with the id of its peer.
+    pub fn list_link_losses(&self) -> Vec<(LinkId, LinkLoss)> {
+        self.lock_link_losses().clone().into_iter().collect()
     }
 }
 
@@ -20,7 +48,10 @@ macro_rules! define_counters {
 
         /// The live counters of a transport.
         #[derive(Default)]
-        pub struct Counters { $(pub(crate) $name: Counter,)* }
+        pub struct Counters {
+            $(pub(crate) $name: Counter,)*
+            link_losses: Mutex<BTreeMap<LinkId, LinkLoss>>,
+        }
 
         impl Counters {
             /// Returns their current values.

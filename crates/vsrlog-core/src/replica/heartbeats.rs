@@ -117,6 +117,7 @@ impl Replica {
                     wall_time,
                     start_time: self.clock.get_start_time(),
                     steady_time,
+                    round_trips: self.liveness.get_quorum_round_trips(),
                     replay: (self.state.get_replay_check())
                         .add_echo(description.replay, self.peers.find_heartbeat(replica)),
                     ..description

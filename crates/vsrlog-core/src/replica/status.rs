@@ -77,6 +77,12 @@ pub struct ReplicaStatus {
     pub kept_op: OpNumber,
     /// The replicas with which it exchanges heartbeats in both directions.
     pub linked_replicas: Vec<ReplicaId>,
+    /// The round trips of those links.
+    #[serde(default)]
+    pub links: Vec<LinkStatus>,
+    /// Whether its link or its process delays messages far more than those of its peers. Clients then avoid it.
+    #[serde(default)]
+    pub is_degraded: bool,
     /// The number of `RequestRange` messages that it has sent since it started.
     pub repair_request_count: u64,
     /// The number of requested ranges of entries that it has received since it started.
@@ -99,6 +105,18 @@ pub struct ReplicaStatus {
     pub processor_time: Option<std::time::Duration>,
     /// The versions of its library. The server sets them in its answer to a client.
     pub library: Option<LibraryVersions>,
+}
+
+/// The round trips of a replica's heartbeats to one peer, which include the waiting in both processes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct LinkStatus {
+    /// The other end of the link.
+    pub peer: ReplicaId,
+    /// The minimum of the last 16 to 32 s.
+    pub min_round_trip: std::time::Duration,
+    /// The 90th percentile of the last 64 heartbeats.
+    pub p90_round_trip: std::time::Duration,
 }
 
 /// The release of vsrlog in a binary, and its formats.
@@ -330,6 +348,8 @@ impl Replica {
             is_state_refused: !self.state.get_determinism().can_serve_requests(),
             kept_op: self.state.get_determinism().get_record().kept_op,
             linked_replicas: self.peers.get_linked().iter().collect(),
+            links: self.peers.list_link_statuses(),
+            is_degraded: self.liveness.is_degraded(),
             repair_request_count: self.repair.get_request_count(),
             repair_response_count: self.repair.get_response_count(),
             wait_reason: self.find_wait_reason(),

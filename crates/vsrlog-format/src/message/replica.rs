@@ -149,6 +149,26 @@ pub enum ViewChangeReason {
     ViewChangeFailed = 13,
     #[error("requests waited, and the primary did not commit them")]
     ReplicationStalled = 14,
+    #[error("the primary's link or process delayed messages far more than those of its peers")]
+    PrimaryDegraded = 15,
+}
+
+define_wire_struct! {
+    /// A replica's round trips to its nearest replication quorum. They are zero while it has none.
+    #[derive(Default)]
+    QuorumRoundTrips {
+        /// The minimum, which excludes queueing and pauses.
+        min_us: u32,
+        /// The 90th percentile of the latest heartbeats.
+        p90_us: u32,
+    }
+}
+
+impl QuorumRoundTrips {
+    /// Returns whether the replica has enough samples.
+    pub fn is_known(&self) -> bool {
+        self.p90_us > 0
+    }
 }
 
 define_wire_struct! {
@@ -304,6 +324,8 @@ define_wire_struct! {
         entry_points: EntryPoints,
         /// Twice the sender's round trip to a replication quorum, plus that to its farthest peer.
         distance_us: u32,
+        /// By which the sender and its peers decide `is_degraded`.
+        round_trips: QuorumRoundTrips,
         /// The sender's recovery state.
         recovery_state: RecoveryState,
         /// The sender's role.
@@ -356,8 +378,10 @@ define_wire_struct! {
         is_active: bool,
         /// Whether the sender is a primary that needs a checkpoint before the end of the interval, and has not finished it.
         is_checkpoint_requested: bool,
+        /// Whether the sender's link or process delays messages far more than those of its peers.
+        is_degraded: bool,
         /// Zero.
-        reserved: [u8; 6],
+        reserved: [u8; 5],
     }
 }
 

@@ -201,7 +201,7 @@ impl StepContext<'_> {
     }
 
     /// Returns the bytes that the primary may admit. The last entry may exceed them.
-    pub(super) fn get_admissible_bytes(&self) -> usize {
+    pub(in crate::replica) fn get_admissible_bytes(&self) -> usize {
         find_flow_control(self).map_or(0, |FlowControl { window, lag_pacing, .. }| {
             (window.get_limit_bytes().saturating_sub(window.get_unconfirmed_bytes()))
                 .min(lag_pacing.get_admissible_bytes(self.get_now()))

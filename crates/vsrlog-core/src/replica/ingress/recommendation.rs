@@ -4,7 +4,7 @@
 //! the set, and every replica passes a change on to its clients. So a client learns of a failed entry point
 //! from its spare, as soon as the failure detector does, and needs no short timeout of its own.
 //!
-//! Two rules keep clients from moving back and forth. Slow replicas are excluded only while they are a
+//! Two rules keep clients from moving back and forth. Slow and degraded replicas are excluded only while they are a
 //! minority, backlogged ones included, so overload moves few clients. Only a lag of the health timeout excludes a
 //! replica regardless. And a replica returns only after it has been fit for a hold time,
 //! which doubles if it fails again soon.
@@ -115,7 +115,7 @@ impl Recommendation {
         ops.sort_unstable();
         let median_op = ops[ops.len() / 2];
         // The primary measures the lag, because a replica that receives nothing does not know of its own.
-        for (replica, &Heartbeat { processed_op, is_lagging, replay, .. }) in heartbeats {
+        for (replica, &Heartbeat { processed_op, is_lagging, is_degraded, replay, .. }) in heartbeats {
             if replay.stage != ReplayStage::Finished {
                 continue;
             }
@@ -127,7 +127,7 @@ impl Recommendation {
             let max_lag = context.peers.get_round_trip(replica)
                 + if entry_points.replicas.contains(replica) { timeout } else { timeout / 2 };
             let max_lag = if is_overloaded { max_lag.max(health_timeout / 4) } else { max_lag };
-            if is_lagging && !is_overloaded || mark.is_some_and(|(_, time)| now - time >= max_lag) {
+            if (is_lagging || is_degraded) && !is_overloaded || mark.is_some_and(|(_, time)| now - time >= max_lag) {
                 slow.insert(replica);
             }
             if mark.is_some_and(|(_, time)| now - time >= health_timeout) {

@@ -114,7 +114,11 @@ impl Liveness {
             return;
         }
         let stall = self.find_successor_for_stall(context, state, own_heartbeat);
-        let needs_backoff = stall.is_some() && !self.is_stall_local(context, state, own_heartbeat);
+        // The work of a primary can itself be the cause of its delays.
+        let needs_backoff = match stall {
+            Some(_) => !self.is_stall_local(context, state, own_heartbeat),
+            None => self.degradation.is_degraded(),
+        };
         match needs_backoff {
             true => self.stall_backoff.record_stall(now),
             false => self.stall_backoff.record_progress(
@@ -143,6 +147,10 @@ impl Liveness {
                 ViewChangeReason::PrimaryFlapping => {
                     (Duration::ZERO, TraceEvent::YieldedForFlapping)
                 }
+                ViewChangeReason::PrimaryDegraded => (
+                    self.stall_backoff.compute_degradation_delay(interval),
+                    TraceEvent::YieldedForDistance,
+                ),
                 _ if stall.is_some() => (
                     self.compute_stall_delay(context, state, own_heartbeat, reason),
                     TraceEvent::YieldedForImpairment,

@@ -1,6 +1,7 @@
 //! Failure detection and the choice of the primary. Nothing here affects safety: [`Liveness`] can only recommend
 //! that this replica proposes a view.
 
+mod degradation;
 pub(super) mod election;
 pub(super) mod handover;
 pub(super) mod health;
@@ -15,12 +16,13 @@ pub(super) mod round_trips;
 mod view_change_timer;
 pub(super) mod view_reason;
 
-use vsrlog_format::message::{Heartbeat, Role, ViewChangeReason};
+use vsrlog_format::message::{Heartbeat, QuorumRoundTrips, Role, ViewChangeReason};
 use vsrlog_format::quorum::VoteSummary;
 use vsrlog_format::types::{OpNumber, ReplicaId, View};
 
 use crate::replica::action::Actions;
 use crate::replica::context::StepContext;
+use crate::replica::liveness::degradation::Degradation;
 use crate::replica::liveness::election::Election;
 use crate::replica::liveness::handover::Handover;
 use crate::replica::liveness::health::Health;
@@ -37,6 +39,7 @@ pub(super) struct Liveness {
     health: Health,
     handover: Handover,
     placement: Placement,
+    degradation: Degradation,
     stall_backoff: StallBackoff,
 }
 
@@ -55,6 +58,14 @@ impl Liveness {
 
     pub(super) fn get_handover(&self) -> &Handover {
         &self.handover
+    }
+
+    pub(super) fn get_quorum_round_trips(&self) -> QuorumRoundTrips {
+        self.degradation.get_round_trips()
+    }
+
+    pub(super) fn is_degraded(&self) -> bool {
+        self.degradation.is_degraded()
     }
 
     /// Records that this replica is about to leave its view for `view`.
@@ -124,6 +135,7 @@ impl Liveness {
             is_lagging: self.placement.is_lagging(context, state),
             load: self.placement.get_load(context),
             is_unstable: self.placement.is_unstable(context),
+            is_degraded: self.degradation.is_degraded(),
             complaint_reason: (offer.map(|offer| offer.reason))
                 .unwrap_or(self.election.find_complaint().unwrap_or_default()),
             view_reason: self.view_reason.get_reason(),

@@ -1,7 +1,7 @@
 //! Which replica would be the best primary.
 //!
 //! Each replica rates itself in its heartbeats: how far it lags, whether its links or its process
-//! were recently interrupted, and how distant it is. Candidates for a new view rank themselves by
+//! were recently interrupted or delay its messages (`degradation`), and how distant it is. Candidates for a new view rank themselves by
 //! these ratings, and a working primary yields only to a clearly better one. Nothing here affects
 //! safety.
 
@@ -87,7 +87,7 @@ impl Penalty {
             impairments: Impairments::new(heartbeat),
             is_behind: heartbeat.load == Load::Behind,
             lacks_history: !has_history(heartbeat),
-            is_unstable: heartbeat.is_unstable,
+            is_unstable: heartbeat.is_unstable || heartbeat.is_degraded,
             distance_us: if is_distant { heartbeat.distance_us } else { 0 },
         }
     }
@@ -191,6 +191,7 @@ impl Liveness {
     ) -> Option<Duration> {
         self.update_lag(context, state);
         self.placement.update_utilization(context, state);
+        self.degradation.update_score(context);
         let peer_count = context.consensus.get_membership().get_replication_quorum() - 1;
         let silence = context.peers.compute_silence(context.get_now(), peer_count);
         let previous_silence = std::mem::replace(&mut self.placement.quorum_silence, silence);
@@ -222,7 +223,7 @@ impl Liveness {
         placement.lag_without_checks.record_ops(now, own_op, reference_op, is_checking);
     }
 
-    /// Returns a backup that is clearly more stable or nearer than this primary, and the reason.
+    /// Returns a backup that is clearly more stable, faster or nearer than this primary, and the reason.
     pub(super) fn find_better_primary(
         &self,
         context: &StepContext,
@@ -232,6 +233,8 @@ impl Liveness {
         };
         let (successor, reason) = if self.placement.exceeds_score(context, FLAPPING_SCORE) {
             (context.find_best_successor(is_flawless), ViewChangeReason::PrimaryFlapping)
+        } else if self.degradation.is_degraded() {
+            (context.find_best_successor(is_flawless), ViewChangeReason::PrimaryDegraded)
         } else if self.stall_backoff.get_handover_count() > 0 {
             // The nearer replica may be one that has stalled.
             return None;

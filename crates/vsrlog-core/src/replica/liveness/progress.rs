@@ -19,6 +19,8 @@ use crate::replica::state::StateManager;
 
 /// Multiplies the duration of a stall that causes a handover.
 const BACKOFF_FACTOR: u32 = 4;
+/// Multiplies the time for which a degraded primary stays, with each recent handover.
+const DEGRADATION_BACKOFF_FACTOR: u32 = 8;
 /// The count of handovers restarts after this many health timeouts of one view without a stall.
 const RESET_TIMEOUTS: u32 = 30;
 
@@ -72,6 +74,11 @@ impl StallBackoff {
         if self.yielded_view.replace(view) != Some(view) {
             self.handover_count = self.handover_count.saturating_add(1);
         }
+    }
+
+    /// Returns for how long a degraded primary stays. Without a recent handover, that is `interval`.
+    pub(super) fn compute_degradation_delay(&self, interval: Duration) -> Duration {
+        interval.saturating_mul(DEGRADATION_BACKOFF_FACTOR.saturating_pow(self.handover_count.into()))
     }
 
     fn compute_factor(&self, voter_count: usize) -> u32 {

@@ -1,4 +1,4 @@
-//! Estimates the round trip of a path from samples that queueing and pauses have lengthened.
+//! Estimates the round trip of a path: without the queueing and the pauses that lengthen its samples, and with them.
 
 use std::time::Duration;
 
@@ -42,5 +42,34 @@ impl RoundTrips {
     /// Returns the value that is as far below the minimum as the upper estimate is above it.
     pub(super) fn find_lower_estimate(&self) -> Option<Duration> {
         Some((self.find_minimum()? * 2).saturating_sub(self.find_upper_estimate()?))
+    }
+}
+
+const RECENT_SAMPLE_COUNT: usize = 64;
+
+/// The latest samples in microseconds, delayed ones included.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RecentRoundTrips {
+    samples_us: [u32; RECENT_SAMPLE_COUNT],
+    next_index: usize,
+}
+
+impl Default for RecentRoundTrips {
+    fn default() -> Self {
+        Self { samples_us: [0; RECENT_SAMPLE_COUNT], next_index: 0 }
+    }
+}
+
+impl RecentRoundTrips {
+    pub(super) fn add_sample(&mut self, sample: Duration) {
+        self.samples_us[self.next_index] = sample.as_micros().try_into().unwrap_or(u32::MAX);
+        self.next_index = (self.next_index + 1) % RECENT_SAMPLE_COUNT;
+    }
+
+    /// Samples that are still missing count as zero.
+    pub(super) fn compute_p90(&self) -> Duration {
+        let mut samples_us = self.samples_us;
+        let (_, &mut p90_us, _) = samples_us.select_nth_unstable(RECENT_SAMPLE_COUNT * 9 / 10);
+        Duration::from_micros(p90_us.into())
     }
 }

@@ -55,6 +55,7 @@ impl Collector for ReplicaCollector {
         let outvoted_peer_count = replica.status.outvoted_peer_count.load(Ordering::Relaxed);
         status::encode_status(&mut encoder, &replica.get_status(), outvoted_peer_count)?;
         status::encode_transport(&mut encoder, &replica.transport_counters.get_statistics())?;
+        status::encode_link_losses(&mut encoder, &replica.transport_counters.list_link_losses())?;
         replica.lifecycle.latencies.encode_metrics(&mut encoder)
     }
 }

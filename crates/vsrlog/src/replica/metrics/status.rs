@@ -1,14 +1,17 @@
 //! The metrics that are fields of a replica's status or of its transport's statistics.
 
 use std::fmt;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::TypedMetric;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 
-use crate::status::TransportStatistics;
+use vsrlog_transport::LinkLoss;
+
+use crate::status::{LinkStatus, TransportStatistics};
 use crate::{ReplicaStatus, Role, Standing};
 
 fn encode_metric(
@@ -18,6 +21,19 @@ fn encode_metric(
     metric: impl EncodeMetric,
 ) -> fmt::Result {
     metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+}
+
+/// Encodes one metric for each peer in `metrics`, with the label `peer`.
+fn encode_peer_metrics<M: EncodeMetric + TypedMetric>(
+    encoder: &mut DescriptorEncoder<'_>,
+    name: &str,
+    help: &str,
+    metrics: impl IntoIterator<Item = (impl ToString, M)>,
+) -> fmt::Result {
+    let mut encoder = encoder.encode_descriptor(name, help, None, M::TYPE)?;
+    metrics.into_iter().try_for_each(|(peer, metric)| {
+        metric.encode(encoder.encode_family(&[("peer", peer.to_string())])?)
+    })
 }
 
 pub(super) fn encode_status(
@@ -55,6 +71,7 @@ pub(super) fn encode_status(
         ("trimmed_op", "The op after which its log starts", status.trimmed_op.0),
         ("members", "The voters and standbys of its membership", status.membership.get_members().len() as u64),
         ("linked_replicas", "The peers with which it exchanges heartbeats", status.linked_replicas.len() as u64),
+        ("degraded", "Whether it delays messages far more than its peers do", status.is_degraded.into()),
         ("damaged_ops", "The entries that await repair", status.damaged_op_count),
         ("damaged_chunks", "The chunks that await repair", status.damaged_chunk_count as u64),
         ("waiting_for_checkpoint", "Whether the next checkpoint waits for the previous one", status.is_waiting_for_checkpoint.into()),
@@ -82,6 +99,13 @@ pub(super) fn encode_status(
     for (name, help, value) in gauges {
         encode_metric(encoder, name, help, ConstGauge::new(value.cast_signed()))?;
     }
+    let iter_round_trips = |select: fn(&LinkStatus) -> Duration| {
+        status.links.iter().map(move |link| (link.peer, ConstGauge::new(select(link).as_secs_f64())))
+    };
+    let (name, help) = ("link_min_round_trip_seconds", "The shortest recent round trip to a peer");
+    encode_peer_metrics(encoder, name, help, iter_round_trips(|link| link.min_round_trip))?;
+    let (name, help) = ("link_p90_round_trip_seconds", "The 90th percentile of those round trips");
+    encode_peer_metrics(encoder, name, help, iter_round_trips(|link| link.p90_round_trip))?;
     let (name, help) =
         ("disk_time_until_full_seconds", "When its disk is full at the current rate");
     let time_s = disk.time_until_full_s.map_or(f64::INFINITY, |time_s| time_s as f64);
@@ -115,6 +139,19 @@ pub(super) fn encode_status(
         encode_metric(encoder, name, help, ConstCounter::new(value))?;
     }
     Ok(())
+}
+
+pub(super) fn encode_link_losses(
+    encoder: &mut DescriptorEncoder<'_>,
+    losses: &[(u64, LinkLoss)],
+) -> fmt::Result {
+    let iter_counts = |select: fn(&LinkLoss) -> u64| {
+        losses.iter().map(move |(peer, loss)| (peer, ConstCounter::new(select(loss))))
+    };
+    let (name, help) = ("link_lost_packets", "The packets that it sent to a peer and that were lost");
+    encode_peer_metrics(encoder, name, help, iter_counts(|loss| loss.lost_packet_count))?;
+    let (name, help) = ("link_restored_packets", "The packets from a peer that error correction restored");
+    encode_peer_metrics(encoder, name, help, iter_counts(|loss| loss.restored_packet_count))
 }
 
 pub(super) fn encode_transport(
