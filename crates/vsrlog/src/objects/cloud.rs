@@ -49,18 +49,39 @@ pub(super) fn create_client(url: &Url) -> Result<Arc<dyn ObjectStore>, String> {
     client.map_err(|error| super::describe_error(&error))
 }
 
-/// Returns whether the store asked for a lower request rate. S3 and Azure answer 503, and Google 429.
 #[cfg(feature = "cloud")]
-pub(super) fn is_throttled(error: &(dyn std::error::Error + 'static)) -> bool {
-    std::iter::successors(Some(error), |error| error.source())
-        .filter_map(|error| error.downcast_ref::<object_store::RetryError>()?.status())
-        .any(|status| matches!(status.as_u16(), 429 | 503))
+fn find_source<E: std::error::Error + 'static>(error: &object_store::Error) -> Option<&E> {
+    let error: &dyn std::error::Error = error;
+    std::iter::successors(Some(error), |error| error.source()).find_map(|error| error.downcast_ref())
+}
+
+/// Returns whether the store has reported a temporary fault of its own, or has asked for a lower request rate.
+#[cfg(feature = "cloud")]
+pub(super) fn is_server_error(error: &object_store::Error) -> bool {
+    let status = find_source(error).and_then(object_store::RetryError::status);
+    let message = error.to_string();
+    status.is_some_and(|status| matches!(status.as_u16(), 408 | 429 | 500 | 502..=504))
         // S3 answers a batch of deletions with 200 and a code for each object. The type of that error is private.
-        || error.to_string().contains("(code: SlowDown)")
+        || ["SlowDown", "InternalError", "ServiceUnavailable"]
+            .iter()
+            .any(|code| message.contains(&format!("(code: {code})")))
+}
+
+/// Returns whether a name lookup or a connection has failed, or a response is incomplete.
+#[cfg(feature = "cloud")]
+pub(super) fn is_network_error(error: &object_store::Error) -> bool {
+    use object_store::client::{HttpError, HttpErrorKind};
+
+    find_source::<HttpError>(error).is_some_and(|error| error.kind() != HttpErrorKind::InvalidRequest)
 }
 
 #[cfg(not(feature = "cloud"))]
-pub(super) fn is_throttled(_error: &(dyn std::error::Error + 'static)) -> bool {
+pub(super) fn is_server_error(_error: &object_store::Error) -> bool {
+    false
+}
+
+#[cfg(not(feature = "cloud"))]
+pub(super) fn is_network_error(_error: &object_store::Error) -> bool {
     false
 }
 

@@ -17,6 +17,7 @@ mod tests;
 
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -38,15 +39,15 @@ use self::root_identity::RootIdentity;
 pub(crate) use self::segments::SegmentObjects;
 pub(crate) use vsrlog_client::location::Location;
 
-/// The limit of a call, including its retries.
+/// The limit of one attempt of a call.
 const TIMEOUT: Duration = Duration::from_secs(120);
 /// The limit of a call that reads a range, for which a client may wait, and its increase per MiB.
 const RANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const RANGE_TIMEOUT_PER_MIB: Duration = Duration::from_secs(4);
-/// A throttled call is repeated for this long. The delay doubles from the minimum to the maximum.
-const THROTTLE_TIMEOUT: Duration = Duration::from_secs(90);
-const MIN_THROTTLE_BACKOFF: Duration = Duration::from_millis(200);
-const MAX_THROTTLE_BACKOFF: Duration = Duration::from_secs(5);
+/// A call is repeated for this long after a transient error. The delay doubles from the minimum to the maximum.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(90);
+const MIN_RETRY_BACKOFF: Duration = Duration::from_millis(200);
+const MAX_RETRY_BACKOFF: Duration = Duration::from_secs(5);
 /// Bounds the threads and the buffers that a hung file system can hold. Further calls wait.
 const MAX_CALL_COUNT: usize = 64;
 /// Calls that hang may occupy one in this many of the threads that the process is allowed.
@@ -62,7 +63,7 @@ pub struct ObjectError {
     path: PathBuf,
     reason: String,
     is_media_error: bool,
-    is_throttled: bool,
+    is_transient: bool,
 }
 
 impl ObjectError {
@@ -77,7 +78,9 @@ pub(crate) struct ObjectStorage {
     backend: Backend,
     /// The directory that a writer has locked or pinned. Every later call must act on that one.
     locked_root: OnceLock<RootIdentity>,
-    throttle_timeout: Duration,
+    retry_timeout: Duration,
+    /// Whether any call has succeeded.
+    has_succeeded: AtomicBool,
     handle: Handle,
     call_permits: Arc<Semaphore>,
     /// The runtime, and a sender that is never sent on. Dropping it ends every waiting call.
@@ -113,7 +116,7 @@ impl ObjectStorage {
             path: location.to_path(),
             reason,
             is_media_error: false,
-            is_throttled: false,
+            is_transient: false,
         };
         let backend = match location {
             Location::Directory(path) => Backend::Directory(path.clone()),
@@ -137,7 +140,8 @@ impl ObjectStorage {
             location: location.clone(),
             backend,
             locked_root: OnceLock::new(),
-            throttle_timeout: THROTTLE_TIMEOUT,
+            retry_timeout: RETRY_TIMEOUT,
+            has_succeeded: AtomicBool::new(false),
             handle: runtime.handle().clone(),
             call_permits: Arc::new(Semaphore::new(MAX_CALL_COUNT)),
             running: Mutex::new(Some((runtime, cancel_sender))),
@@ -145,9 +149,9 @@ impl ObjectStorage {
         })
     }
 
-    /// Makes a throttled call fail as quickly as any other, for a caller that has other sources.
-    fn disable_throttle_retries(&mut self) {
-        self.throttle_timeout = Duration::ZERO;
+    /// Makes a call fail at its first error, for a caller that has other sources.
+    fn disable_retries(&mut self) {
+        self.retry_timeout = Duration::ZERO;
     }
 
     pub(crate) fn get_location(&self) -> &Location {
@@ -267,15 +271,15 @@ impl ObjectStorage {
         })
     }
 
-    /// Deletes those of `names` that exist. `confirm` is called before each attempt, so that the repetition of a
-    /// throttled deletion does not outlive the [`WriterLock`] of its caller. [`Self::sync_deletions`] makes them durable.
+    /// Deletes those of `names` that exist. `confirm` is called before each attempt, so that the retry of a
+    /// deletion does not outlive the [`WriterLock`] of its caller. [`Self::sync_deletions`] makes them durable.
     pub(crate) fn delete_objects<E: From<ObjectError>>(
         &self,
         names: &[String],
         confirm: &dyn Fn() -> Result<(), E>,
     ) -> Result<(), E> {
         names.chunks(DELETE_BATCH_COUNT).try_for_each(|names| {
-            self.repeat_while_throttled(|_| confirm().map(|()| self.delete_batch(names)))
+            self.retry_transient_errors(|| confirm().map(|()| self.delete_batch(names)))
         })
     }
 
@@ -299,7 +303,7 @@ impl ObjectStorage {
         self.running.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Repeats `call` while the store throttles it. `timeout` limits each attempt, and [`TIMEOUT`] the repetitions.
+    /// Repeats `call` after a transient error. `timeout` limits each attempt.
     fn run_call<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send>(
         &self,
         operation: &'static str,
@@ -307,29 +311,23 @@ impl ObjectStorage {
         timeout: Duration,
         call: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F + Clone + Send + 'static,
     ) -> Result<T, ObjectError> {
-        self.repeat_while_throttled(|elapsed_time| {
-            let timeout = match elapsed_time.is_zero() {
-                true => timeout,
-                false => timeout.min(TIMEOUT.saturating_sub(elapsed_time)),
-            };
-            Ok(self.run_attempt(operation, name, timeout, call.clone()))
-        })
+        self.retry_transient_errors(|| Ok(self.run_attempt(operation, name, timeout, call.clone())))
     }
 
-    /// `attempt` gets the time since the start of the first one. Its outer error ends the repetitions.
-    fn repeat_while_throttled<T, E: From<ObjectError>>(
+    /// The outer error of `attempt` ends the retries. They last for `retry_timeout` from the first failure.
+    fn retry_transient_errors<T, E: From<ObjectError>>(
         &self,
-        attempt: impl Fn(Duration) -> Result<Result<T, ObjectError>, E>,
+        attempt: impl Fn() -> Result<Result<T, ObjectError>, E>,
     ) -> Result<T, E> {
-        let (start_time, mut backoff) = (Instant::now(), MIN_THROTTLE_BACKOFF);
-        let mut result = attempt(Duration::ZERO)?;
-        while result.as_ref().is_err_and(|error| error.is_throttled)
-            && start_time.elapsed() < self.throttle_timeout
+        let mut result = attempt()?;
+        let (start_time, mut backoff) = (Instant::now(), MIN_RETRY_BACKOFF);
+        while result.as_ref().is_err_and(|error| error.is_transient)
+            && start_time.elapsed() < self.retry_timeout
         {
             // A cancellation ends the delay, and fails the next attempt.
             let _ = self.cancel_signal.recv_timeout(backoff);
-            backoff = (backoff * 2).min(MAX_THROTTLE_BACKOFF);
-            result = attempt(start_time.elapsed())?;
+            backoff = (backoff * 2).min(MAX_RETRY_BACKOFF);
+            result = attempt()?;
         }
         Ok(result?)
     }
@@ -364,7 +362,17 @@ impl ObjectStorage {
             task.abort();
         }
         let is_media_error = matches!(&result, Some(Err(error)) if has_media_error(error));
-        let is_throttled = matches!(&result, Some(Err(error)) if cloud::is_throttled(error));
+        // An endpoint that has never answered is probably wrong, which the user should learn at once.
+        let has_succeeded =
+            self.has_succeeded.fetch_or(matches!(result, Some(Ok(_))), Ordering::Relaxed);
+        let is_transient = matches!(self.backend, Backend::Bucket(_))
+            && match &result {
+                Some(Ok(_)) => false,
+                Some(Err(error)) => {
+                    cloud::is_server_error(error) || has_succeeded && cloud::is_network_error(error)
+                }
+                None => has_succeeded && self.lock_running().is_some(),
+            };
         let result = match result {
             Some(result) => result.map_err(|error| describe_error(&error)),
             None if self.lock_running().is_none() => Err("the call was cancelled".to_owned()),
@@ -372,7 +380,7 @@ impl ObjectStorage {
         };
         result.map_err(|reason| ObjectError {
             is_media_error,
-            is_throttled,
+            is_transient,
             ..self.create_error(operation, name, reason)
         })
     }
@@ -388,7 +396,7 @@ impl ObjectStorage {
             path: self.location.join_name(name),
             reason: cause.to_string(),
             is_media_error: false,
-            is_throttled: false,
+            is_transient: false,
         }
     }
 }

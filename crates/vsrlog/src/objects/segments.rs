@@ -66,9 +66,9 @@ impl SegmentObjects {
         Self::open_archive_with(config, |_| {})
     }
 
-    /// Like [`Self::open_archive`], but a throttled call fails quickly, because a replica can ask its peers.
+    /// Like [`Self::open_archive`], but a transient error fails a call quickly, because a replica can ask its peers.
     pub(crate) fn open_replica_archive(config: &Config) -> Result<Option<Arc<Self>>, ConfigError> {
-        Self::open_archive_with(config, ObjectStorage::disable_throttle_retries)
+        Self::open_archive_with(config, ObjectStorage::disable_retries)
     }
 
     fn open_archive_with(

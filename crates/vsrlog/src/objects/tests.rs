@@ -300,6 +300,26 @@ fn open_scripted_bucket(responses: Vec<(u16, &'static str)>) -> ObjectStorage {
 
 #[test]
 #[cfg(feature = "cloud")]
+fn server_errors_are_retried_and_network_errors_only_after_a_success() {
+    let object_error = "<Error><Key>a</Key><Code>InternalError</Code><Message>Retry</Message></Error>";
+    let (deleted, invalid_response) = ((200, "<Deleted><Key>a</Key></Deleted>"), (0, ""));
+    let storage = open_scripted_bucket(
+        [
+            &[invalid_response][..],
+            &[(500, ""), (200, object_error), deleted],
+            &[invalid_response, (504, ""), deleted],
+            &[(403, ""), deleted],
+        ]
+        .concat(),
+    );
+
+    let results = [(); 4].map(|()| storage.delete_objects::<ObjectError>(&["a".to_owned()], &|| Ok(())));
+
+    assert_eq!(results.each_ref().map(Result::is_ok), [false, true, true, false], "{results:?}");
+}
+
+#[test]
+#[cfg(feature = "cloud")]
 fn throttled_deletion_is_repeated_only_while_the_lock_is_confirmed() {
     let object_error =
         "<Error><Key>a</Key><Code>SlowDown</Code><Message>Reduce the rate</Message></Error>";
