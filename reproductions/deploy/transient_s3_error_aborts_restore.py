@@ -50,12 +50,12 @@ def run_scenario():
         commands = [
             ["restore", location, support.join_path(f"restored-{fault}")],
             ["backup", "verify", location],
-            ["backup", "create", server.get_url(fault), "--replica", 0],
+            ["backup", "create", server.get_url(fault), "--replica", 0, "--config", cluster.directory],
         ]
         for arguments in commands[:1] if fault == "stall" else commands:
             fault_times = []
             server.intercept_call = create_interceptor(fault, fault_times)
-            result = cluster.run_command(*arguments, check=False, echo=True, timeout_s=200)
+            result = support.run_program("vsrlog", *arguments, check=False, echo=True)
             if not fault_times:
                 raise support.SetupError(f"{arguments[:2]} requested no segment of the history")
             if result.returncode != 0:
