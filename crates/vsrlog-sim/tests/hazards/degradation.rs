@@ -60,7 +60,7 @@ fn clients_leave_a_delayed_backup_once_and_return_after_the_delay() {
         assert_eq!(list_degraded_replicas(&cluster), [C]);
         assert_ne!(cluster.get_client(client).get_entry_point(), C);
     }
-    let links = cluster.get_status(A).links;
+    let links = &cluster.get_status(A).links;
     let slow_links = links.iter().filter(|link| link.p90_round_trip > 2 * DELAY);
     assert_eq!(slow_links.map(|link| link.peer).collect::<Vec<_>>(), [C]);
     run_load(&mut cluster, client, Duration::from_secs(8));

@@ -27,6 +27,18 @@ pub(crate) enum Fragmentation {
     Coded,
 }
 
+/// What a connection knows of its path, beside the counts of packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PathCondition {
+    Usable,
+    /// It loses more small packets than coded fragments could hide.
+    HeavyLoss,
+    /// Probes are unanswered.
+    Silent,
+    /// It is congested, or carries no batches.
+    Unusable,
+}
+
 pub(super) struct FragmentPolicy {
     resume_at: Instant,
     pause: Duration,
@@ -62,13 +74,11 @@ impl FragmentPolicy {
         }
     }
 
-    /// `is_impaired` says that the path is congested or silent, and `is_lossy` that small packets show heavy loss.
     pub(super) fn poll_fragmentation(
         &mut self,
         now: Instant,
         path: &PathStats,
-        is_impaired: bool,
-        is_lossy: bool,
+        condition: PathCondition,
     ) -> Fragmentation {
         let sent_count =
             path.sent_packets - mem::replace(&mut self.sent_packet_count, path.sent_packets);
@@ -81,18 +91,25 @@ impl FragmentPolicy {
         if self.was_allowed && now >= self.transition_ends_at {
             self.loss_score += lost_count * PACKETS_PER_LOSS;
         }
+        let is_coded = now < self.coded_until;
+        let extends_pause = match condition {
+            PathCondition::Usable => false,
+            PathCondition::HeavyLoss => !self.was_allowed,
+            PathCondition::Silent => !is_coded,
+            PathCondition::Unusable => true,
+        };
         if self.loss_score > MAX_BURST_LOSS_COUNT * PACKETS_PER_LOSS {
             let is_repeated = now < self.resume_at + MAX_PAUSE / PAUSE_FACTOR;
             self.pause =
                 if is_repeated { (self.pause * PAUSE_FACTOR).min(MAX_PAUSE) } else { MIN_PAUSE };
             (self.resume_at, self.was_allowed, self.loss_score) = (now + self.pause, false, 0);
-        } else if is_impaired || is_lossy && !self.was_allowed {
+        } else if extends_pause {
             self.resume_at = self.resume_at.max(now + MIN_PAUSE);
         }
         self.was_allowed = now >= self.resume_at;
-        match self.was_allowed {
+        match self.was_allowed && condition != PathCondition::Silent {
             false => Fragmentation::Paused,
-            true if now < self.coded_until => Fragmentation::Coded,
+            true if is_coded => Fragmentation::Coded,
             true => Fragmentation::Plain,
         }
     }
@@ -107,8 +124,7 @@ mod tests {
         policy: FragmentPolicy,
         statistics: PathStats,
         now: Instant,
-        is_impaired: bool,
-        is_lossy: bool,
+        condition: PathCondition,
     }
 
     impl TestPath {
@@ -116,14 +132,14 @@ mod tests {
             let (now, mut statistics) = (Instant::now(), PathStats::default());
             statistics.rtt = Duration::from_millis(2);
             let policy = FragmentPolicy::new(now);
-            Self { policy, statistics, now, is_impaired: false, is_lossy: false }
+            Self { policy, statistics, now, condition: PathCondition::Usable }
         }
 
         fn send_packets(&mut self, delay_ms: u64, sent_count: u64, lost_count: u64) -> Fragmentation {
             self.now += Duration::from_millis(delay_ms);
             self.statistics.sent_packets += sent_count;
             self.statistics.lost_packets += lost_count;
-            self.policy.poll_fragmentation(self.now, &self.statistics, self.is_impaired, self.is_lossy)
+            self.policy.poll_fragmentation(self.now, &self.statistics, self.condition)
         }
 
         fn measure_pause_s(&mut self) -> Option<u32> {
@@ -139,6 +155,9 @@ mod tests {
         assert_eq!(path.send_packets(1, 12, 3), Coded);
         assert_eq!(path.send_packets(1, 12, 9), Coded, "these losses are of plain fragments");
         assert!((0..100).all(|_| path.send_packets(1000, 200, 1) == Coded));
+        path.condition = PathCondition::Silent;
+        assert_eq!(path.send_packets(0, 1, 0), Paused);
+        path.condition = PathCondition::Usable;
         assert_eq!(path.send_packets(31_000, 200, 0), Coded);
         assert_eq!(path.send_packets(1000, 200, 0), Plain);
         path.policy.record_loss(path.now, path.statistics.rtt);
@@ -162,11 +181,11 @@ mod tests {
     fn congestion_starts_a_pause_and_heavy_loss_extends_it() {
         let mut path = TestPath::new();
         assert_eq!(path.measure_pause_s(), Some(2));
-        path.is_impaired = true;
+        path.condition = PathCondition::Unusable;
         assert_eq!(path.send_packets(1, 12, 0), Paused);
-        (path.is_impaired, path.is_lossy) = (false, true);
+        path.condition = PathCondition::HeavyLoss;
         assert_eq!(path.measure_pause_s(), None);
-        path.is_lossy = false;
+        path.condition = PathCondition::Usable;
         assert_eq!(path.measure_pause_s(), Some(2));
     }
 }

@@ -1,0 +1,29 @@
+# Rating replicas by the tail of their round trips
+
+**Problem.** Every estimate of distance was a minimum. Clients stayed for 780 s on a backup whose link added 20 ms, a primary with that delay during 80% of the time was never
+replaced, and `intermittent_backup` had a p99 of 32 ms, because a pause of 30 ms is below every timeout.
+
+## Who measures
+
+| Option | Assessment |
+|---|---|
+| Each client probes its entry point, as in [the design with hedging](hedged-requests.md) | It costs a timer and a probe per second for each client, and does nothing for the primary. New clients choose the bad replica again. |
+| The primary rates the round trips of each backup | It misses pauses: a paused backup sends nothing, and after the pause it echoes the latest heartbeat, whose round trip is short. |
+| **Each replica rates its own round trips against those that its peers announce** | Used. The heartbeats that wait in a paused replica's socket each give it a late sample, so pauses and links need one rule. Clients need no change, because they already follow the primary's recommendation. |
+
+## The rule
+
+- The figure is the round trip to the nearest replication quorum. A maximum or a mean over the peers would let one bad machine taint all others.
+- It is compared with the lowest minimum of the replica's zone. Its own minimum would adopt a constant delay after 32 s, and the clients would return.
+- It must exceed twice the median of the other replicas by 5 ms, so a noisy host or network that affects all of them degrades none.
+- A score needs 3 s of net excess, and as long again to clear. The existing hold times and the limit of a minority apply to the exclusion as before.
+- A primary's own work can cause its delays. It therefore does not count them while its window is full or an entry point has a backlog, and each handover
+  within a minute of the last multiplies the next one's delay by eight.
+
+My first version ignored the samples of a primary with 16 KiB in transit, as the distances do. A delay of 20 ms keeps that much in transit at any real load, so that primary would never have yielded.
+
+## Not covered
+
+- A replica that is alone in its zone has no peer to show that a constant delay is a fault.
+- Loss does not count. The transport sends heartbeats up to three times on a lossy path, so the protocol sees almost none. The metrics have each link's loss.
+- A slow disk or executor is rated as before, by its lag of 60 ms.
