@@ -27,3 +27,8 @@ My first version ignored the samples of a primary with 16 KiB in transit, as the
 - A replica that is alone in its zone has no peer to show that a constant delay is a fault.
 - Loss does not count. The transport sends heartbeats up to three times on a lossy path, so the protocol sees almost none. The metrics have each link's loss.
 - A slow disk or executor is rated as before, by its lag of 60 ms.
+
+## Results
+
+`intermittent_backup` had a p99 of 7.6 ms and a maximum of 38 ms, in one full run on a dedicated 32-vCPU machine without steal. The 32.5 ms before it are from an earlier run, so the two
+were not alternated. `loss_30`, `link_saturation` and `flapping_backup` had no view change in one shortened run each.

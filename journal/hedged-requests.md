@@ -1,6 +1,7 @@
 # Hedged requests and ratings of entry points
 
-**This design is built and tested in the simulator, but it is not part of the product.** It solves `intermittent_backup`, but it makes three scenarios worse, and perhaps a fourth.
+**This design was built and measured, but its code is lost, and is in no commit of this repository.** It solved `intermittent_backup`, but it made three scenarios worse, and perhaps a fourth.
+[Ratings by the replicas](degraded-replicas.md) now give that gain without any traffic or timer in the clients.
 
 ## Problem
 
@@ -31,7 +32,7 @@ These ran on a dedicated 32-vCPU machine with at most a million accounts, in sho
 | `single_transfers`, p50 / p99, and the clients' cores | 11 / 131, and 9.2 | 184 / 1,812, and 10.1 |
 
 The runs of `loss_30` and `link_saturation` without it also lacked the three mechanisms of `request-route.md`, so they do not separate the two changes.
-Those mechanisms should be idle there, because an entry point declines copies after a slow commit, but no run has confirmed that.
+Those mechanisms should be idle there, because an entry point declines copies after a slow commit, and later runs with them and without hedging agree: `loss_30` had 19.0 / 58 and `link_saturation` no view change.
 
 In these two runs, the variants alternated every 400 ms:
 
@@ -52,4 +53,5 @@ None of these explanations is measured yet.
 - Each request now wakes the client's timer task, which a process with 10,000 clients cannot afford. One timer for all of them would avoid that.
 - The cause of the 100 ms in `dead_entry_point` is unknown, and one run without hedging does not show that hedging causes it. The notice of a crash already moves the clients of a killed process.
 
-The ratings alone probably give most of the gain in `intermittent_backup`, since its clients leave within seconds. They should be measured by themselves first.
+Ratings alone give `intermittent_backup` a p99 of 7.6 ms, and `dead_entry_point` has a maximum of 13.5 ms without hedging. What hedging would still shorten is the wait for an entry point
+that falls silent without a crash notice, which is the suspicion timeout of 60 ms.

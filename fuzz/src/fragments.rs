@@ -3,19 +3,23 @@
 use std::net::SocketAddr;
 
 use vsrlog_transport::fragments::{
-    MAX_FRAGMENTED_SIZE, MAX_PARTIAL_PACKET_COUNT, Reassembler, append_datagrams,
+    MAX_FRAGMENTED_SIZE, MAX_PARTIAL_PACKET_COUNT, Reassembler, append_coded_datagrams,
+    append_datagrams, compute_tables,
 };
 
 use crate::input::Input;
 use crate::limit_allocation;
 
-const MAX_ALLOCATED_BYTES: usize = (MAX_PARTIAL_PACKET_COUNT + 2) * MAX_FRAGMENTED_SIZE as usize;
+/// The recovery shards add less than half to a packet, and the decoder needs a few packets' worth.
+const MAX_ALLOCATED_BYTES: usize =
+    (MAX_PARTIAL_PACKET_COUNT + 4) * MAX_FRAGMENTED_SIZE as usize * 3 / 2;
 /// The part of a datagram that patches change. It includes the header of a fragment.
 const PATCHED_PREFIX_SIZE: usize = 20;
 
 /// Reorders, duplicates, drops, truncates and patches the datagrams of some packets. Every packet
 /// whose datagrams all arrive must be reassembled, unless one was patched. Returns whether all were.
 pub fn check_fragments(input: &[u8]) -> bool {
+    compute_tables();
     let input = &mut Input(input);
     let packets: Vec<Vec<u8>> =
         (0..=input.take_index(4)).map(|id| build_packet(input, id as u8)).collect();
@@ -23,7 +27,12 @@ pub fn check_fragments(input: &[u8]) -> bool {
     for (id, packet) in packets.iter().enumerate() {
         let (datagram_size, mut bytes) =
             ([1200, 1452, 1472, 8952][input.take_index(4)], Vec::new());
-        append_datagrams(packet, datagram_size, &mut bytes);
+        let datagram_size = if id % 2 == 1 && packet.len() > datagram_size {
+            append_coded_datagrams(packet, datagram_size, &mut bytes)
+        } else {
+            append_datagrams(packet, datagram_size, &mut bytes);
+            datagram_size
+        };
         datagrams.extend(bytes.chunks(datagram_size).map(|datagram| (id, datagram.to_vec())));
     }
     let (mut is_patched, mut is_lost) = (false, vec![false; packets.len()]);

@@ -50,7 +50,15 @@ def run_scenario():
         commands = [
             ["restore", location, support.join_path(f"restored-{fault}")],
             ["backup", "verify", location],
-            ["backup", "create", server.get_url(fault), "--replica", 0, "--config", cluster.directory],
+            [
+                "backup",
+                "create",
+                server.get_url(fault),
+                "--replica",
+                0,
+                "--config",
+                cluster.directory,
+            ],
         ]
         for arguments in commands[:1] if fault == "stall" else commands:
             fault_times = []

@@ -111,8 +111,8 @@ pub mod operator {
 pub mod status {
     pub use vsrlog_checkpoint::history_store::HistoryStatus;
     pub use vsrlog_core::{
-        CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, LibraryVersions, LinkStatus, ReplicaStatus,
-        TransferProgress, WaitReason,
+        CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, LibraryVersions, LinkStatus,
+        ReplicaStatus, TransferProgress, WaitReason,
     };
     pub use vsrlog_format::memory::MemoryStatus;
     pub use vsrlog_format::message::{RecoveryState as Standing, Role, ViewChangeReason};

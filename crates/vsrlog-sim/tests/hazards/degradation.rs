@@ -24,11 +24,18 @@ fn start_in_zones() -> (Cluster, ClientId) {
 }
 
 /// Runs a load for `duration`, during which each link of `replicas` has an extra [`DELAY`] in each direction.
-fn run_with_delay(cluster: &mut Cluster, client: ClientId, replicas: &[ReplicaId], duration: Duration) {
+fn run_with_delay(
+    cluster: &mut Cluster,
+    client: ClientId,
+    replicas: &[ReplicaId],
+    duration: Duration,
+) {
     let delays = &mut cluster.get_network_options_mut().link_delays;
     let original_delays = *delays;
     let is_delayed = |index: usize| replicas.contains(&ReplicaId(index as u8));
-    for (source, destination) in (0..MAX_REPLICA_COUNT.pow(2)).map(|index| (index / MAX_REPLICA_COUNT, index % MAX_REPLICA_COUNT)) {
+    for (source, destination) in (0..MAX_REPLICA_COUNT.pow(2))
+        .map(|index| (index / MAX_REPLICA_COUNT, index % MAX_REPLICA_COUNT))
+    {
         if is_delayed(source) || is_delayed(destination) {
             delays[source][destination] += DELAY;
         }
@@ -66,7 +73,11 @@ fn clients_leave_a_delayed_backup_once_and_return_after_the_delay() {
     run_load(&mut cluster, client, Duration::from_secs(8));
 
     assert_eq!(cluster.get_client(client).get_entry_point(), C);
-    assert_eq!(cluster.count_event(TraceEvent::ExcludedEntryPoint), 1);
+    assert_eq!(
+        cluster.count_event(TraceEvent::ExcludedEntryPoint),
+        ALL.len() as u64,
+        "once by each replica"
+    );
     assert_eq!(cluster.count_started_views(), 1);
 }
 
@@ -83,7 +94,11 @@ fn clients_leave_a_backup_that_pauses_for_a_fifth_of_the_time() {
     }
 
     assert_eq!(list_degraded_replicas(&cluster), [C]);
-    assert_eq!(cluster.count_event(TraceEvent::ExcludedEntryPoint), 1);
+    assert_eq!(
+        cluster.count_event(TraceEvent::ExcludedEntryPoint),
+        ALL.len() as u64,
+        "once by each replica"
+    );
 }
 
 #[test]

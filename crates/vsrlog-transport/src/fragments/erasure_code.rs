@@ -34,11 +34,25 @@ pub(crate) fn poll_tables() -> bool {
 struct SmallCodeEngine(DefaultEngine);
 
 impl Engine for SmallCodeEngine {
-    fn fft(&self, data: &mut ShardsRefMut<'_>, start: usize, size: usize, used: usize, skew: usize) {
+    fn fft(
+        &self,
+        data: &mut ShardsRefMut<'_>,
+        start: usize,
+        size: usize,
+        used: usize,
+        skew: usize,
+    ) {
         self.0.fft(data, start, size, used, skew);
     }
 
-    fn ifft(&self, data: &mut ShardsRefMut<'_>, start: usize, size: usize, used: usize, skew: usize) {
+    fn ifft(
+        &self,
+        data: &mut ShardsRefMut<'_>,
+        start: usize,
+        size: usize,
+        used: usize,
+        skew: usize,
+    ) {
         self.0.ifft(data, start, size, used, skew);
     }
 

@@ -36,7 +36,10 @@ fn packet_is_restored_after_the_loss_of_any_three_datagrams_but_not_of_four() {
         for second in first..26 {
             for third in second..26 {
                 let expected = (vec![(packet.clone(), first < 23)], 0);
-                assert!(deliver_without(&[first, second, third]) == expected, "{first} {second} {third}");
+                assert!(
+                    deliver_without(&[first, second, third]) == expected,
+                    "{first} {second} {third}"
+                );
             }
         }
     }
@@ -49,7 +52,10 @@ fn packets_of_all_sizes_are_restored_after_the_loss_of_their_first_datagram() {
         let sizes = (max_datagram_size + 1..MAX_FRAGMENTED_SIZE.into()).step_by(211);
         for packet_size in sizes.chain([MAX_FRAGMENTED_SIZE.into()]) {
             let (packet, datagrams) = encode_packet(packet_size, max_datagram_size);
-            assert!(reassemble_packets(&datagrams[1..]) == (vec![(packet, true)], 0), "{packet_size}");
+            assert!(
+                reassemble_packets(&datagrams[1..]) == (vec![(packet, true)], 0),
+                "{packet_size}"
+            );
         }
     }
 }

@@ -135,7 +135,12 @@ mod tests {
             Self { policy, statistics, now, condition: PathCondition::Usable }
         }
 
-        fn send_packets(&mut self, delay_ms: u64, sent_count: u64, lost_count: u64) -> Fragmentation {
+        fn send_packets(
+            &mut self,
+            delay_ms: u64,
+            sent_count: u64,
+            lost_count: u64,
+        ) -> Fragmentation {
             self.now += Duration::from_millis(delay_ms);
             self.statistics.sent_packets += sent_count;
             self.statistics.lost_packets += lost_count;

@@ -111,21 +111,39 @@ fn client_connection_finds_its_mtu_and_follows_a_drop() {
     assert_eq!(replica.transport.get_statistics().established_connection_count, 1);
 }
 
+/// Fragments need 2 s without congestion or a late ACK, which a saturated path on a busy host never has.
+fn exchange_messages_after_pause(path: &Path) {
+    // The first ACK after 1 s ends the congestion.
+    std::thread::sleep(Duration::from_millis(1_100));
+    path.exchange_messages_of_size(1, 1);
+    std::thread::sleep(Duration::from_millis(2_100));
+    path.exchange_messages(3);
+}
+
+#[test]
+fn coded_fragments_restore_packets_at_light_loss() {
+    let path = Path::connect(ANY_PORT, |relay| relay.set_mtu(1500));
+    path.wait_for_mtu(1500);
+    path.relay.set_conditions(Conditions { loss_probability: 0.01, ..HEALTHY });
+
+    wait_until(|| {
+        exchange_messages_after_pause(&path);
+        let losses = path.dialer.transport.get_counters().list_link_losses();
+        matches!(losses[..], [(1, loss)] if loss.restored_packet_count >= 3)
+    });
+
+    path.assert_no_reconnection();
+}
+
 /// Fragments begin 2 s after the handshake. Then hardly any packet survives these faults.
 #[test]
 fn saturated_connection_with_fragments_survives_loss_and_a_drop_of_the_mtu() {
     for (mtu, loss_probability) in [(1500, 0.3), (1300, 0.0)] {
         let path = Path::connect(ANY_PORT, |relay| relay.set_mtu(1500));
         path.wait_for_mtu(1500);
-        let count_fragmented = || path.dialer.transport.get_statistics().reassembled_packet_count;
         wait_until(|| {
-            // Fragments need 2 s without congestion or a late ACK, which a saturated path on a busy host never has.
-            // The first ACK after 1 s ends the congestion.
-            std::thread::sleep(Duration::from_millis(1_100));
-            path.exchange_messages_of_size(1, 1);
-            std::thread::sleep(Duration::from_millis(2_100));
-            path.exchange_messages(3);
-            count_fragmented() >= 32
+            exchange_messages_after_pause(&path);
+            path.dialer.transport.get_statistics().reassembled_packet_count >= 32
         });
 
         path.relay.set_mtu(mtu);

@@ -52,7 +52,8 @@ pub(super) fn create_client(url: &Url) -> Result<Arc<dyn ObjectStore>, String> {
 #[cfg(feature = "cloud")]
 fn find_source<E: std::error::Error + 'static>(error: &object_store::Error) -> Option<&E> {
     let error: &dyn std::error::Error = error;
-    std::iter::successors(Some(error), |error| error.source()).find_map(|error| error.downcast_ref())
+    std::iter::successors(Some(error), |error| error.source())
+        .find_map(|error| error.downcast_ref())
 }
 
 /// Returns whether the store has reported a temporary fault of its own, or has asked for a lower request rate.
@@ -72,7 +73,8 @@ pub(super) fn is_server_error(error: &object_store::Error) -> bool {
 pub(super) fn is_network_error(error: &object_store::Error) -> bool {
     use object_store::client::{HttpError, HttpErrorKind};
 
-    find_source::<HttpError>(error).is_some_and(|error| error.kind() != HttpErrorKind::InvalidRequest)
+    find_source::<HttpError>(error)
+        .is_some_and(|error| error.kind() != HttpErrorKind::InvalidRequest)
 }
 
 #[cfg(not(feature = "cloud"))]

@@ -301,7 +301,8 @@ fn open_scripted_bucket(responses: Vec<(u16, &'static str)>) -> ObjectStorage {
 #[test]
 #[cfg(feature = "cloud")]
 fn server_errors_are_retried_and_network_errors_only_after_a_success() {
-    let object_error = "<Error><Key>a</Key><Code>InternalError</Code><Message>Retry</Message></Error>";
+    let object_error =
+        "<Error><Key>a</Key><Code>InternalError</Code><Message>Retry</Message></Error>";
     let (deleted, invalid_response) = ((200, "<Deleted><Key>a</Key></Deleted>"), (0, ""));
     let storage = open_scripted_bucket(
         [
@@ -313,7 +314,8 @@ fn server_errors_are_retried_and_network_errors_only_after_a_success() {
         .concat(),
     );
 
-    let results = [(); 4].map(|()| storage.delete_objects::<ObjectError>(&["a".to_owned()], &|| Ok(())));
+    let results =
+        [(); 4].map(|()| storage.delete_objects::<ObjectError>(&["a".to_owned()], &|| Ok(())));
 
     assert_eq!(results.each_ref().map(Result::is_ok), [false, true, true, false], "{results:?}");
 }

@@ -115,7 +115,9 @@ impl Recommendation {
         ops.sort_unstable();
         let median_op = ops[ops.len() / 2];
         // The primary measures the lag, because a replica that receives nothing does not know of its own.
-        for (replica, &Heartbeat { processed_op, is_lagging, is_degraded, replay, .. }) in heartbeats {
+        for (replica, &Heartbeat { processed_op, is_lagging, is_degraded, replay, .. }) in
+            heartbeats
+        {
             if replay.stage != ReplayStage::Finished {
                 continue;
             }
@@ -127,7 +129,9 @@ impl Recommendation {
             let max_lag = context.peers.get_round_trip(replica)
                 + if entry_points.replicas.contains(replica) { timeout } else { timeout / 2 };
             let max_lag = if is_overloaded { max_lag.max(health_timeout / 4) } else { max_lag };
-            if (is_lagging || is_degraded) && !is_overloaded || mark.is_some_and(|(_, time)| now - time >= max_lag) {
+            if (is_lagging || is_degraded) && !is_overloaded
+                || mark.is_some_and(|(_, time)| now - time >= max_lag)
+            {
                 slow.insert(replica);
             }
             if mark.is_some_and(|(_, time)| now - time >= health_timeout) {

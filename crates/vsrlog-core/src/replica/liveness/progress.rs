@@ -78,7 +78,8 @@ impl StallBackoff {
 
     /// Returns for how long a degraded primary stays. Without a recent handover, that is `interval`.
     pub(super) fn compute_degradation_delay(&self, interval: Duration) -> Duration {
-        interval.saturating_mul(DEGRADATION_BACKOFF_FACTOR.saturating_pow(self.handover_count.into()))
+        interval
+            .saturating_mul(DEGRADATION_BACKOFF_FACTOR.saturating_pow(self.handover_count.into()))
     }
 
     fn compute_factor(&self, voter_count: usize) -> u32 {

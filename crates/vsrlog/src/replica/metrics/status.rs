@@ -100,7 +100,10 @@ pub(super) fn encode_status(
         encode_metric(encoder, name, help, ConstGauge::new(value.cast_signed()))?;
     }
     let iter_round_trips = |select: fn(&LinkStatus) -> Duration| {
-        status.links.iter().map(move |link| (link.peer, ConstGauge::new(select(link).as_secs_f64())))
+        status
+            .links
+            .iter()
+            .map(move |link| (link.peer, ConstGauge::new(select(link).as_secs_f64())))
     };
     let (name, help) = ("link_min_round_trip_seconds", "The shortest recent round trip to a peer");
     encode_peer_metrics(encoder, name, help, iter_round_trips(|link| link.min_round_trip))?;
@@ -148,9 +151,11 @@ pub(super) fn encode_link_losses(
     let iter_counts = |select: fn(&LinkLoss) -> u64| {
         losses.iter().map(move |(peer, loss)| (peer, ConstCounter::new(select(loss))))
     };
-    let (name, help) = ("link_lost_packets", "The packets that it sent to a peer and that were lost");
+    let (name, help) =
+        ("link_lost_packets", "The packets that it sent to a peer and that were lost");
     encode_peer_metrics(encoder, name, help, iter_counts(|loss| loss.lost_packet_count))?;
-    let (name, help) = ("link_restored_packets", "The packets from a peer that error correction restored");
+    let (name, help) =
+        ("link_restored_packets", "The packets from a peer that error correction restored");
     encode_peer_metrics(encoder, name, help, iter_counts(|loss| loss.restored_packet_count))
 }
 
