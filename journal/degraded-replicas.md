@@ -17,7 +17,7 @@ replaced, and `intermittent_backup` had a p99 of 32 ms, because a pause of 30 ms
 - It is compared with the lowest minimum of the replica's zone. Its own minimum would adopt a constant delay after 32 s, and the clients would return.
 - It must exceed twice the median of the other replicas by 5 ms, so a noisy host or network that affects all of them degrades none.
 - A score needs 3 s of net excess, and as long again to clear. The existing hold times and the limit of a minority apply to the exclusion as before.
-- A primary's own work can cause its delays. It therefore does not count them while its window is full or an entry point has a backlog, and each handover
+- A primary's own work can cause its delays. It therefore does not count them while its window is full, its entries take far longer than its heartbeats, or an entry point has a backlog, and each handover
   within a minute of the last multiplies the next one's delay by eight.
 
 My first version ignored the samples of a primary with 16 KiB in transit, as the distances do. A delay of 20 ms keeps that much in transit at any real load, so that primary would never have yielded.

@@ -23,6 +23,11 @@ impl DrainWindow {
         self.unconfirmed.get_bytes()
     }
 
+    /// Returns when the oldest unconfirmed range was sent.
+    pub(super) fn find_first_send_time(&self) -> Option<Instant> {
+        self.unconfirmed.find_first_range().map(|(_, _, (sent_at, _))| sent_at)
+    }
+
     pub(in crate::replica) fn get_limit_bytes(&self) -> usize {
         self.limit_bytes
     }

@@ -201,10 +201,20 @@ impl StepContext<'_> {
     }
 
     /// Returns the bytes that the primary may admit. The last entry may exceed them.
-    pub(in crate::replica) fn get_admissible_bytes(&self) -> usize {
+    pub(super) fn get_admissible_bytes(&self) -> usize {
         find_flow_control(self).map_or(0, |FlowControl { window, lag_pacing, .. }| {
             (window.get_limit_bytes().saturating_sub(window.get_unconfirmed_bytes()))
                 .min(lag_pacing.get_admissible_bytes(self.get_now()))
+        })
+    }
+
+    /// Returns whether this is a primary whose window is full, or whose entries have been in transit for over `max_delay`.
+    pub(in crate::replica) fn are_links_saturated(&self, max_delay: Duration) -> bool {
+        find_flow_control(self).is_some_and(|FlowControl { window, .. }| {
+            self.get_admissible_bytes() == 0
+                || window
+                    .find_first_send_time()
+                    .is_some_and(|time| self.get_now() - time > max_delay)
         })
     }
 

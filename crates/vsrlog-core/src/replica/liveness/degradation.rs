@@ -50,9 +50,11 @@ impl Degradation {
         let peer_count = context.consensus.get_membership().get_replication_quorum() - 1;
         self.round_trips = context.peers.compute_quorum_round_trips(peer_count);
         let max_score = interval * DEGRADED_SCORE_INTERVALS;
-        // The queues of an overloaded primary would move to its successor.
+        // The queues of an overloaded primary would move to its successor. Its entries take far longer than heartbeats.
+        let max_delay =
+            context.peers.get_timeout() + Duration::from_micros(self.round_trips.p90_us.into()) * 2;
         let is_overloaded = context.consensus.is_primary()
-            && (context.get_admissible_bytes() == 0
+            && (context.are_links_saturated(max_delay)
                 || context.peers.iter_linked().any(|(_, heartbeat)| heartbeat.is_backlogged));
         self.score = match !is_overloaded && self.has_excess(context) {
             true => (self.score + elapsed).min(max_score),
