@@ -57,6 +57,7 @@ impl Replica {
             head_epoch: head.epoch,
             supported_version: self.epochs.supported_version,
             body_sources: self.distribution.get_body_sources(&create_context!(self)),
+            skipped_backups: create_context!(self).get_skipped_backups(),
             late_sources: self.distribution.get_late_sources(&create_context!(self)),
             stalled_entry_points: self.distribution.get_stalled_entry_points(),
             entry_points: self.recommendation.describe_entry_points(&create_context!(self)),

@@ -320,6 +320,8 @@ define_wire_struct! {
         stalled_entry_points: ReplicaSet,
         /// The replica to which the sender, a primary, offers to hand over. Otherwise empty.
         successor: ReplicaSet,
+        /// The backups to which the sender, a primary, sends no new entries, so that bodies would be of no use to them.
+        skipped_backups: ReplicaSet,
         /// The replicas that clients should use.
         entry_points: EntryPoints,
         /// Twice the sender's round trip to a replication quorum, plus that to its farthest peer.
@@ -381,7 +383,7 @@ define_wire_struct! {
         /// Whether the sender's link or process delays messages far more than those of its peers.
         is_degraded: bool,
         /// Zero.
-        reserved: [u8; 5],
+        reserved: [u8; 1],
     }
 }
 

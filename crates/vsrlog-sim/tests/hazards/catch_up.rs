@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use vsrlog_core::TraceEvent;
 use vsrlog_format::message::{Payload, TrafficClass};
 use vsrlog_format::types::ReplicaId;
 use vsrlog_sim::{
-    A, Bottleneck, CallOptions, ClientId, Cluster, ClusterOptions, D, E, F, Packet, Stage,
+    A, Bottleneck, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions, D, E, F, Packet,
+    Stage,
 };
 
 use crate::script::*;
@@ -93,6 +95,28 @@ fn transfer_ends_once_although_its_log_is_slower_than_the_load() {
     assert!(compute_lag_s(&cluster, F) < 0.1, "{cluster}");
     assert_eq!(cluster.get_status(F).transfer_count, 1);
     assert!(cluster.get_status(A).trimmed_op > pinned_op, "the lease has not ended");
+}
+
+/// The fences that follow the primary's queued entries would tell F too late.
+#[test]
+fn skipped_backup_gets_no_bodies() {
+    let (mut cluster, _) = start_with_options(create_short_log_options(RANGE_BYTES));
+    let client = cluster.add_client_at(ClientLocation::At(D));
+    let bodies =
+        cluster.copy_packets(match_packets!(Payload::ForwardedRequest(..), |p| p.destination == F));
+    offer_load(&mut cluster, client, 1);
+    cluster.hold_packets(|packet| {
+        packet.destination == F
+            && packet.message.payload.get_traffic_class() != TrafficClass::Heartbeat
+            && !matches!(packet.message.payload, Payload::ForwardedRequest(..))
+    });
+    offer_load(&mut cluster, client, 2);
+    let body_count = cluster.get_matched_packets(bodies).len();
+
+    offer_load(&mut cluster, client, 1);
+
+    assert!(body_count > 0 && cluster.count_event(TraceEvent::SkippedLaggingBackup) > 0);
+    assert_eq!(cluster.get_matched_packets(bodies).len(), body_count);
 }
 
 #[test]

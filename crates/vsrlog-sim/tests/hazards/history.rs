@@ -84,6 +84,29 @@ fn replaced_replica_serves_before_it_copies_the_history_and_resumes_the_copy_aft
     assert_eq!(count_stored_segments(&cluster, F), segments.len());
 }
 
+#[test]
+fn copy_of_the_history_uses_an_eighth_of_the_time_while_the_log_is_behind() {
+    const ROUND_TRIP: Duration = Duration::from_millis(10);
+    let (mut cluster, client) = start_with_history(create_options(false));
+    cluster.stall_stage(F, Stage::History);
+    replace_replica(&mut cluster, F);
+    cluster.get_network_options_mut().link_delays[F.to_index()].fill(ROUND_TRIP);
+    let entries =
+        cluster.hold_packets(|packet| packet.destination == F && find_entries(packet).is_some());
+    cluster.commit_request(client);
+    cluster.run_for_timeouts(2);
+    let requests =
+        cluster.copy_packets(match_packets!(Payload::RequestChunk(_), |p| p.source == F));
+
+    cluster.resume_stage(F, Stage::History);
+    cluster.run_for(ROUND_TRIP * 40);
+
+    let request_count = cluster.get_matched_packets(requests).len();
+    assert!((3..=6).contains(&request_count), "{request_count}");
+    cluster.remove_rule(entries);
+    cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 6);
+}
+
 fn reports_damage(cluster: &Cluster, replica: ReplicaId) -> bool {
     cluster.get_status(replica).damaged_chunk_count > 0
         || get_history(cluster, replica).damaged_segment_count > 0

@@ -224,12 +224,16 @@ impl StepContext<'_> {
             .is_some_and(|flow_control| flow_control.window.get_unconfirmed_bytes() >= LOADED_BYTES)
     }
 
+    /// Returns the heard backups to which this primary sends no new entries.
+    pub(in crate::replica) fn get_skipped_backups(&self) -> ReplicaSet {
+        find_flow_control(self).map(|flow_control| flow_control.skipped).unwrap_or_default()
+    }
+
     /// Returns the backups to which the primary sends new entries.
     pub(in crate::replica) fn iter_streamed_backups(
         &self,
     ) -> impl Iterator<Item = ReplicaId> + use<> {
-        let skipped =
-            find_flow_control(self).map(|flow_control| flow_control.skipped).unwrap_or_default();
+        let skipped = self.get_skipped_backups();
         self.peers.get_heard().iter().filter(move |&backup| !skipped.contains(backup))
     }
 }

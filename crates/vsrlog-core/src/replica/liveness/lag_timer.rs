@@ -5,7 +5,7 @@ use std::time::Duration;
 use vsrlog_format::types::{Instant, OpNumber};
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct LagTimer {
+pub(in crate::replica) struct LagTimer {
     /// An op that peers have processed and this replica has not, and for how long.
     mark: Option<(OpNumber, Duration)>,
     lag: Duration,
@@ -13,7 +13,7 @@ pub(super) struct LagTimer {
 }
 
 impl LagTimer {
-    pub(super) fn get_lag(&self) -> Duration {
+    pub(in crate::replica) fn get_lag(&self) -> Duration {
         self.lag
     }
 
@@ -22,7 +22,7 @@ impl LagTimer {
     }
 
     /// The time since the previous call does not count if the timer `is_paused`.
-    pub(super) fn record_ops(
+    pub(in crate::replica) fn record_ops(
         &mut self,
         now: Instant,
         own_op: OpNumber,

@@ -7,7 +7,7 @@ pub(super) mod handover;
 pub(super) mod health;
 pub(super) mod heartbeat;
 pub(super) mod idle;
-mod lag_timer;
+pub(super) mod lag_timer;
 pub(super) mod peers;
 pub(super) mod placement;
 mod primary_timeout;

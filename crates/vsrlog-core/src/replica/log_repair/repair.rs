@@ -13,6 +13,7 @@ use crate::replica::action::Actions;
 use crate::replica::consensus::state::log::Reader;
 use crate::replica::consensus::state::target::find_authentic_prefix;
 use crate::replica::context::{LogContext, StepContext};
+use crate::replica::liveness::lag_timer::LagTimer;
 use crate::replica::log_repair::catch_up::CatchUpMeter;
 use crate::replica::log_repair::range_fetcher::{
     BLOCKED_TRAFFIC_CLASS_TIMEOUTS, Demand, Fetch, TRANSFER_SLOT_COUNT,
@@ -39,6 +40,8 @@ pub(in crate::replica) struct Repair {
     pub(super) fetches: [Fetch; TRANSFER_SLOT_COUNT],
     stream: Stream,
     pub(super) catch_up: CatchUpMeter,
+    /// How long committed entries take to arrive.
+    arrival_lag: LagTimer,
     overlap_timer: ResendTimer,
     pub(super) salvage: Salvage,
     pub(super) random: fastrand::Rng,
@@ -52,6 +55,7 @@ impl Repair {
             fetches: Default::default(),
             stream: Stream::default(),
             catch_up: CatchUpMeter::default(),
+            arrival_lag: LagTimer::default(),
             overlap_timer: ResendTimer::default(),
             salvage: Salvage::default(),
             random: fastrand::Rng::with_seed(boot_id.0),
@@ -99,12 +103,13 @@ impl Repair {
         sent_op: OpNumber,
         is_transferring_state: bool,
     ) {
+        let commit = context.consensus.get_known_commit();
+        let matched_op = context.consensus.find_target().map_or(commit, |log| log.get_matched_op());
+        self.arrival_lag.record_ops(context.get_now(), matched_op, commit, false);
         let demand = self.find_extension_demand(&context.to_read_only());
-        if let Some(demand) = &demand {
+        if demand.is_some() {
             let (now, period) =
                 (context.get_now(), Duration::from_millis(context.config.lag_timeout_ms));
-            let (matched_op, commit) =
-                (*demand.ops.start() - 1, context.consensus.get_known_commit());
             self.catch_up.record_ops(now, period, matched_op, commit);
         }
         self.advance_fetch(
@@ -156,6 +161,12 @@ impl Repair {
                 target.get_first_queued_op().is_some()
                     || target.get_matched_op() < self.stream.last_op
             })
+    }
+
+    /// Returns whether the log has a gap that is being filled, or receives committed entries a suspicion timeout late.
+    pub(in crate::replica) fn is_log_behind(&self, context: &StepContext) -> bool {
+        self.is_filling_log_gap(context)
+            || self.arrival_lag.get_lag() >= context.peers.get_timeout()
     }
 
     /// Records that new entries or a fence up to `op` have arrived in the current view.

@@ -29,6 +29,10 @@ const REQUEST_TIMEOUTS: u32 = 4;
 const FENCE_TIMEOUTS: u32 = SILENCE_TIMEOUTS / 2;
 /// The window halves at most this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
+/// A fetcher that yields to the log pauses for this multiple of each chunk's duration, and for at most
+/// [`MAX_PAUSE_TIMEOUTS`] suspicion timeouts.
+const PAUSE_FACTOR: u32 = 7;
+const MAX_PAUSE_TIMEOUTS: u32 = 64;
 /// A source in another zone is used when those in this zone have this many more requests.
 const OTHER_ZONE_PENALTY: usize = 2;
 
@@ -84,6 +88,9 @@ pub(in crate::replica) struct ChunkFetcher {
     /// arrives in time.
     backoff_exponent: u32,
     fence_timer: ResendTimer,
+    /// When `requests` last ceased to be empty, and when a chunk was last stored.
+    busy_since: Instant,
+    busy_until: Instant,
     /// The chunk that was last read again from the local disk, and whether that read is in flight.
     reread_chunk: ChunkId,
     is_rereading: bool,
@@ -195,7 +202,7 @@ impl ChunkFetcher {
             }
             self.missing_bytes -= id.size;
             self.refusals.remove(&id);
-            (self.progress_at, self.is_refused) = (now, false);
+            (self.progress_at, self.busy_until, self.is_refused) = (now, now, false);
         }
     }
 
@@ -213,7 +220,22 @@ impl ChunkFetcher {
         Some(self.reread_chunk)
     }
 
+    /// Returns whether to request nothing now, so that the link is free for most of the time. A window of one chunk does
+    /// not achieve that: its connection is almost never idle, and gets the same share of a full link as any other.
+    pub(super) fn poll_pause(&mut self, now: Instant, timeout: Duration) -> bool {
+        if !self.requests.is_empty() {
+            return false;
+        }
+        let pause = (self.busy_until - self.busy_since) * PAUSE_FACTOR;
+        // A pause is no evidence against the sources.
+        self.progress_at = now;
+        now < self.busy_until + pause.min(timeout * MAX_PAUSE_TIMEOUTS)
+    }
+
     fn fill_window(&mut self, max_bytes: usize, now: Instant) {
+        if self.requests.is_empty() {
+            self.busy_since = now;
+        }
         let mut bytes: u64 = self.requests.keys().map(|id| id.size).sum();
         while bytes < max_bytes as u64
             && self.requests.len() < MAX_REQUEST_COUNT

@@ -249,7 +249,7 @@ impl StateManager {
         &mut self,
         context: &StepContext,
         actions: &mut Actions,
-        is_filling_log_gap: bool,
+        is_log_behind: bool,
     ) {
         if self.history.demanded.count_missing() > 0 {
             let mut fetcher = std::mem::take(&mut self.history.demanded);
@@ -260,20 +260,15 @@ impl StateManager {
                 self.history.update_confirmed_losses(context, &fetcher);
             }
         }
-        // Peers keep the log only for a limited time, so the workers get one block range in flight beside it.
-        let window_bytes = match is_filling_log_gap {
-            true => 1,
-            false => context.config.transfer_window_bytes.div_ceil(WORKER_WINDOW_DIVISOR),
-        };
         if self.history.has_segments() {
             let has_archive = self.history.status.archived_bytes.is_some();
             let worker_ids =
                 if has_archive { &HistoryWorkerId::ALL[..] } else { &[HistoryWorkerId::Local] };
             worker_ids.iter().for_each(|&worker_id| {
-                self.advance_history_worker(context, actions, worker_id, window_bytes)
+                self.advance_history_worker(context, actions, worker_id, is_log_behind)
             });
         } else if self.find_copy_check(context).is_some() {
-            self.advance_history_worker(context, actions, HistoryWorkerId::Local, window_bytes);
+            self.advance_history_worker(context, actions, HistoryWorkerId::Local, is_log_behind);
         }
     }
 
@@ -336,12 +331,19 @@ impl StateManager {
         context: &StepContext,
         actions: &mut Actions,
         name: HistoryWorkerId,
-        window_bytes: usize,
+        is_log_behind: bool,
     ) {
         let (now, index) = (context.get_now(), name.to_index());
         if self.history.workers[index].fetcher.count_missing() > 0 {
             let mut fetcher = std::mem::take(&mut self.history.workers[index].fetcher);
-            if advance_fetcher(context, actions, &mut fetcher, window_bytes) {
+            // The replica is of no use until its log is current, and peers keep the log only for a limited time.
+            let window_bytes = match is_log_behind {
+                true => 1,
+                false => context.config.transfer_window_bytes.div_ceil(WORKER_WINDOW_DIVISOR),
+            };
+            if is_log_behind && fetcher.poll_pause(now, context.peers.get_timeout())
+                || advance_fetcher(context, actions, &mut fetcher, window_bytes)
+            {
                 return self.history.workers[index].fetcher = fetcher;
             }
             self.history.update_confirmed_losses(context, &fetcher);
