@@ -23,9 +23,25 @@ requests that overlap, and the history's workers keep only one block range in fl
 
 The parts were not measured separately.
 
-## What remains
+## The log after the transfer
 
-After the transfer, the link stayed full at 2.9 MB/s, the log needs 2.0, and the history's copy received about 0.2. Yet the head advanced at
-only 5 to 90% of the log's rate. So entries or bodies arrive twice, or arrive and are dropped. The guess, which is not confirmed: the primary
-alternately skips and serves the backup, the entry points keep sending bodies whose headers never come, and each of the many small gaps costs
-a round trip through the full queue, because only the first gap is fetched at a time. Count the received bytes by message kind first.
+The replica still fell behind afterwards. My guess was that entries arrived twice. A count of the received bytes by message kind, in two runs, showed this for a typical 6 s:
+
+| Messages | MB |
+|---|---|
+| The log's growth | 11.4 |
+| New and fetched entries | 8 to 11, of which 0 to 3 were repeated |
+| Chunks of the history, with one in flight | 5 to 8 |
+| Bodies, most of which never got a header | 0 to 3 |
+
+- **A window of one chunk is no low priority.** With a short round trip its connection is never idle, so it got a third of the link, like the two connections with entries. The log got less than its
+  own rate. The history's workers now pause for seven times each chunk's duration while the log has a gap or arrives a suspicion timeout late. A state transfer keeps its share, because it is finite
+  and the replica needs it.
+- **A skipped backup kept asking for bodies.** It inferred the skipping from a fence, which waited behind the primary's queue. The primary's heartbeats now name the skipped backups.
+
+| `datapath-9`, on a loaded machine | Result of two runs |
+|---|---|
+| Before | Not ready after 150 s, and 2,189 and 2,454 ops behind |
+| With both changes, which were not measured separately | Ready after 63 and 79 s |
+
+A view change still discards the entries that wait behind a gap, which were 17 MB in one run. They could be checked against the new view's log instead.
