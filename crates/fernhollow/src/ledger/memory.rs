@@ -75,6 +75,7 @@ pub(super) fn estimate_request_memory(request: &[u8]) -> RequestMemory {
     let (status_count, other_bytes) = match Write::decode(request) {
         Ok(Write::CreateTransfers(transfers)) => return estimate_transfer_memory(&transfers),
         Ok(Write::CreateAccounts(accounts)) => {
+            let accounts = accounts.unpack_accounts();
             let count_accounts = |is_counted: fn(Account) -> bool| {
                 accounts.iter().filter(|account| is_counted(account.get())).count() as u64
             };

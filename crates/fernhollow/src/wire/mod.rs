@@ -1,5 +1,5 @@
 //! The encoding of requests and replies: a header, and then fixed-size items, except that
-//! transfers and the results of writes are packed.
+//! transfers, new accounts and the results of writes are packed.
 //!
 //! Requests are stored in the log, so the meaning of a version never changes. A body can start at
 //! any address, which is why decoded items are [`Unalign`]ed.
@@ -9,6 +9,7 @@ mod column;
 pub mod history;
 mod items;
 pub mod jobs;
+mod new_accounts;
 pub mod old_index;
 mod transfers;
 
@@ -22,12 +23,13 @@ use self::column::{
 use self::history::{HistoryQuery, HistoryWrite, decode_single_item};
 pub use self::items::ReplyItem;
 use self::jobs::{JobQuery, JobWrite};
+pub use self::new_accounts::{NewAccounts, encode_accounts};
 pub use self::transfers::PackedTransfers;
 pub(crate) use self::transfers::TransferItem;
-use crate::formats::{FIFTH_FORMAT, FIRST_FORMAT, SECOND_VERSION, SIXTH_FORMAT, THIRD_VERSION};
-use crate::records::{
-    Account, AccountUpdate, Hold, OptionalWords, TableLimits, Transfer, define_records,
+use crate::formats::{
+    FIFTH_FORMAT, FIRST_FORMAT, SECOND_VERSION, SEVENTH_FORMAT, SIXTH_FORMAT, THIRD_VERSION,
 };
+use crate::records::{AccountUpdate, Hold, OptionalWords, TableLimits, Transfer, define_records};
 use crate::results::Refusal;
 
 /// The maximum number of items in one request.
@@ -43,8 +45,10 @@ const SPARE_BYTES: usize = 40;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Operation {
-    /// A write whose items are [`Account`]s.
+    /// A write whose items are [`Account`](crate::Account)s.
     CreateAccounts = 1,
+    /// The same write in the packed form of [`encode_accounts`].
+    CreatePackedAccounts = 41,
     /// A write whose items are [`Transfer`]s.
     CreateTransfers = 2,
     /// A read whose items are account ids.
@@ -123,8 +127,8 @@ pub enum Operation {
     /// A read whose item is a [`JobQuery`]. Its reply has a [`JobStatus`](jobs::JobStatus), followed by
     /// [`ResultSpan`](jobs::ResultSpan)s.
     ReadJob = 37,
-    /// A write whose item is a [`PastWrite`], followed by a whole [`Operation::CreateAccounts`] or
-    /// [`Operation::CreateTransfers`] request.
+    /// A write whose item is a [`PastWrite`], followed by a whole request that creates accounts, or by a
+    /// whole [`Operation::CreateTransfers`] request.
     LoadHistory = 38,
     /// A read without items, of the [`LastDeletedTransfer`](history::LastDeletedTransfer).
     FindLastDeletedTransfer = 39,
@@ -265,7 +269,8 @@ pub(crate) fn split_past_write(body: &[u8]) -> Option<(PastWrite, &[u8])> {
     }
     let (write, request) = PastWrite::read_from_prefix(item).ok()?;
     let operation = decode_request_header(request).ok()?.0.operation;
-    [Operation::CreateAccounts as u8, Operation::CreateTransfers as u8]
+    [Operation::CreateAccounts, Operation::CreatePackedAccounts, Operation::CreateTransfers]
+        .map(|operation| operation as u8)
         .contains(&operation)
         .then_some((write, request))
 }
@@ -278,7 +283,7 @@ pub(crate) fn compute_max_batch_size(max_request_bytes: usize) -> usize {
 /// A valid request that changes the ledger.
 pub enum Write<'a> {
     /// Creates accounts.
-    CreateAccounts(&'a [Unalign<Account>]),
+    CreateAccounts(NewAccounts<'a>),
     /// Executes transfers.
     CreateTransfers(PackedTransfers<'a>),
     /// Loads the records of transfer ids into memory.
@@ -312,7 +317,7 @@ impl<'a> Write<'a> {
     /// Validates and decodes the body of a log entry.
     #[inline]
     pub fn decode(body: &'a [u8]) -> Result<Self, Refusal> {
-        Self::decode_supported(body, SIXTH_FORMAT, THIRD_VERSION)
+        Self::decode_supported(body, SEVENTH_FORMAT, THIRD_VERSION)
     }
 
     /// Refuses the operations that `format` or `version` did not have, so that their entries replay with their results.
@@ -326,7 +331,11 @@ impl<'a> Write<'a> {
         if header.options != 0 && !is_current {
             Err(Refusal::ReservedField)
         } else if header.operation == Operation::CreateAccounts as u8 {
-            decode_batch(&header, items).map(Self::CreateAccounts)
+            NewAccounts::decode_plain(&header, items).map(Self::CreateAccounts)
+        } else if format >= SEVENTH_FORMAT
+            && header.operation == Operation::CreatePackedAccounts as u8
+        {
+            NewAccounts::decode_packed(&header, items).map(Self::CreateAccounts)
         } else if header.operation == Operation::CreateTransfers as u8 {
             decode_transfers(&header, items).map(Self::CreateTransfers)
         } else if is_current

@@ -14,6 +14,7 @@ mod history_reads;
 mod jobs;
 mod late_ids;
 mod linked;
+mod packed_accounts;
 mod past_writes;
 mod payment_model;
 mod payments;

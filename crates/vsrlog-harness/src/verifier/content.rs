@@ -7,6 +7,7 @@ use crate::records::{Account, Batch, RequestId, Transfer};
 const VERSION: u8 = 1;
 const CREATE_ACCOUNTS: u8 = 1;
 const CREATE_TRANSFERS: u8 = 2;
+const CREATE_PACKED_ACCOUNTS: u8 = 41;
 const HEADER_SIZE: usize = 8;
 const ACCOUNT_SIZE: usize = 32;
 const MAX_ITEM_COUNT: usize = 8000;
@@ -31,6 +32,9 @@ pub fn decode_batch(body: &[u8]) -> Option<Batch> {
         CREATE_ACCOUNTS if options == 0 && items.len() == item_count * ACCOUNT_SIZE => {
             Some(Batch::Accounts(items.as_chunks().0.iter().map(decode_account).collect()))
         }
+        CREATE_PACKED_ACCOUNTS if options == 0 => {
+            decode_packed_accounts(items, item_count).map(Batch::Accounts)
+        }
         CREATE_TRANSFERS => decode_transfers(items, item_count, options).map(Batch::Transfers),
         _ => None,
     }
@@ -44,6 +48,22 @@ fn decode_account(item: &[u8; ACCOUNT_SIZE]) -> Account {
         flags: u16::from_le_bytes(read_bytes(item, 22)),
         user_data: u64::from_le_bytes(read_bytes(item, 24)),
     }
+}
+
+fn decode_packed_accounts(mut items: &[u8], item_count: usize) -> Option<Vec<Account>> {
+    let ids = items.split_off(..16 * item_count)?.as_chunks().0;
+    let ledgers = take_column(&mut items, item_count, 4)?;
+    let codes = take_column(&mut items, item_count, 2)?;
+    let flags = take_column(&mut items, item_count, 2)?;
+    let user_data = take_column(&mut items, item_count, 8)?;
+    let build_account = |index: usize| Account {
+        id: u128::from_le_bytes(ids[index]),
+        ledger: ledgers[index] as u32,
+        code: codes[index] as u16,
+        flags: flags[index] as u16,
+        user_data: user_data[index],
+    };
+    items.is_empty().then(|| (0..item_count).map(build_account).collect())
 }
 
 /// Removes a column of `value_count` integers of `type_size` bytes from the start of `bytes`.
