@@ -454,6 +454,8 @@ fn stages_attribute_the_delay_of_slow_disks_to_the_write() {
     let segments = stages["by_request"]["segments"].as_array().unwrap();
     let write = segments.iter().find(|row| row["segment"] == "write").unwrap();
     assert!(write["typical_ms"].as_f64() >= Some(20.0), "{text}");
+    assert!(fixture.read_report()["disk_probe"]["p50_ms"].as_f64() > Some(0.0), "{text}");
+    assert!(text.contains("a synced write of 4 KiB beside the replicas"), "{text}");
 }
 
 #[test]

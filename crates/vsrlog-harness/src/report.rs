@@ -170,6 +170,8 @@ pub struct Report {
     pub worker_processors: Vec<ProcessorUsage>,
     /// Where the time of the requests went, if the run had `--stages`.
     pub stages: Option<StageReport>,
+    /// The latency of a synced write of 4 KiB beside the local replicas, if the run had `--stages`. A commit needs two.
+    pub disk_probe: Option<Percentiles>,
     /// One row per second.
     pub timeline: Vec<TimelineRow>,
     /// The last lines of each replica's output, if the run has `failures`.
@@ -271,6 +273,12 @@ impl fmt::Display for Report {
             )?;
         }
         self.stages.iter().try_for_each(|stages| formatter.write_str(&stages.format_summary()))?;
+        if let Some(Percentiles { p50_ms, p99_ms, p999_ms, .. }) = self.disk_probe {
+            writeln!(
+                formatter,
+                "a synced write of 4 KiB beside the replicas: p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, p99.9 {p999_ms:.2} ms"
+            )?;
+        }
         let generator_ms = self.generator_lateness.p99_ms;
         write!(formatter, "harness lateness at p99: generator {generator_ms:.3} ms")?;
         if !self.existing_cluster {

@@ -4,17 +4,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::cluster::Cluster;
+use super::disk_probe::sample_write_latency;
 use super::extension::extend_load;
 use super::{REQUEST_TIMEOUT, Run, RunOptions};
 use crate::driver::Driver;
 use crate::emulator::Counters;
 use crate::faults::{FaultRecord, Scheduler};
 use crate::load::{OpenLoop, RecordedClient, Recorder, TimeBase};
+use crate::metrics::Percentiles;
 use crate::monitor::{Monitor, POLL_INTERVAL};
 use crate::processors::{ProcessorSample, ProcessorUsage};
 use crate::report::Report;
@@ -115,7 +117,8 @@ impl<D: Driver> Run<D> {
             wait_for_replies(recorder, request_count).await.map(|()| extension)
         };
         let measure = async {
-            (report.processors, report.emulator) = self.measure_harness(load).await?;
+            ((report.processors, report.emulator), report.disk_probe) =
+                tokio::try_join!(self.measure_harness(load), self.probe_disk(load))?;
             Ok(())
         };
         let run = async { tokio::try_join!(run_faults, measure, send_and_drain) };
@@ -149,6 +152,18 @@ impl<D: Driver> Run<D> {
         let needs_archive = wait_for_trimming && self.scenario.archive.is_some();
         (needs_archive && !replicas.iter().all(has_freed_history))
             .then_some("history that only the archive has")
+    }
+
+    /// Returns the latency of the local replicas' disk during the measured time, if the run has `--stages`.
+    async fn probe_disk(&self, load: &OpenLoop<D>) -> anyhow::Result<Option<Percentiles>> {
+        let Some(cluster) = self.local.as_ref().filter(|_| self.options.stages) else {
+            return Ok(None);
+        };
+        let start_time = load.origin + self.scenario.get_warmup().max(load.phase.start);
+        sample_write_latency(cluster.get_directory(), start_time, load.origin + load.phase.end)
+            .await
+            .context("cannot probe the disk for --stages")
+            .map(Some)
     }
 
     /// Returns the use of processors and the emulator's counters during the measured time.

@@ -1,16 +1,15 @@
 //! `--stages`: joins the replicas' timestamps with the clients' records, and computes the hardware's limit.
 
 use std::collections::HashMap;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use vsrlog::stages::{ClientTimes, LimitPart, StageReport, StageSampler, StageSamples};
-use vsrlog::storage::{BLOCK_SIZE, Block, Disk, FileDisk};
 use vsrlog::{Config, Connector};
 
 use super::Run;
 use super::clients::create_connector;
+use super::disk_probe::{WRITE_PROBE_COUNT, measure_write};
 use crate::metrics::{RequestTiming, to_milliseconds};
 use crate::scenario::Scenario;
 
@@ -18,7 +17,6 @@ use crate::scenario::Scenario;
 const TRANSMISSION_NS_PER_BYTE: f64 = 1.0 / 6.2 + 2.0 / 18.0;
 /// Two prefetched updates.
 const APPLY_NS_PER_TRANSFER: f64 = 20.0;
-const WRITE_PROBE_COUNT: usize = 50;
 
 pub(super) fn create_operator_connector(config: &Config) -> anyhow::Result<Connector> {
     create_connector(&config.to_operator_config()).context("--stages needs an operator certificate")
@@ -66,22 +64,6 @@ impl<D> Run<D> {
         }
         Ok(report)
     }
-}
-
-/// Returns the shortest time of a synced write of `size_bytes` and of one block after it.
-fn measure_write(parent_directory: &Path, size_bytes: usize) -> anyhow::Result<Duration> {
-    let directory = tempfile::tempdir_in(parent_directory)?;
-    let (disk, name) = (FileDisk::open(directory.path())?, "probe");
-    let blocks = Block::allocate_zeroed(size_bytes / BLOCK_SIZE + 1);
-    disk.allocate_file(name, blocks.len() as u64 + 1)?;
-    let mut min_time = Duration::MAX;
-    for _ in 0..WRITE_PROBE_COUNT {
-        let start_time = Instant::now();
-        disk.write_blocks(name, 0, &blocks)?;
-        disk.write_blocks(name, blocks.len() as u64, &blocks[..1])?;
-        min_time = min_time.min(start_time.elapsed());
-    }
-    Ok(min_time)
 }
 
 /// A reply needs a synced copy outside the client's zone.
