@@ -81,3 +81,23 @@ and with the growing multiple 9, 15 and 12. Only the run with 15 kept up, at abo
 |---|---|---|---|---|---|
 | 3,000,000/s for 60 s | 2,570,000/s | 1.5 s / 18 s | 584 ms | 1 | Three lost 30 to 50% for about half of the run. |
 | 4,000,000/s for 45 s | 3,850,000/s | 0.7 s / 10 s | 23 ms | 0 | Mostly under 10%, and at most 31% |
+
+## `mission` with one disk for each replica
+
+**Question.** On one machine, the tail of `mission` is in log writes that stall on the shared disk. Does it meet its bound when each replica has its own, and which stage is the tail then?
+
+**Answer: not on these machines, but the disk leaves the tail.** Six replicas and one client machine had 8 virtual cores each, on tunnels with an MTU of 9,000 and a round trip of at least 2 ms, also inside a zone.
+Each column is one verified run of `915c960b` with `--stages`, without link-time optimization. The hosts were contended.
+
+| Mean critical path in ms: typical, slowest 1% | `mission`, 75 s | `million`, 45 s, by size |
+|---|---|---|
+| Sending | 14.6, **67.7** | 8.9, **79.5** |
+| Write queue | 0.17, 0.16 | 0.21, 0.38 |
+| Write | 1.30, 2.05 | 0.83, 1.03 |
+| Apply and its queue | 0.36, 2.42 | 0.39, 5.83 |
+| **p50, p99 of the run** | 16.6, 63.0 | 10.7, 49.3 |
+| p99 of a write, from the fastest to the slowest replica | 3.6 to 20.1 | 3.2 to 17.9 |
+| Steal time of the replicas (cores) | 0.06 to 1.45 | 0.45 to 1.89 |
+
+The quorum hides the slow disks: the slowest 1% lose under 1 ms to the write and its queue, against 14 to 490 ms on one shared disk. The fastest messages of a typical batch of `mission` took 10.8 ms,
+so this network excludes 10 ms whatever the product does. Separate machines with a calm network remain untested. The clocks agreed within 3 ms, which blurs the segments that carry messages, but not their sum.
