@@ -1,6 +1,7 @@
 //! The memory and the threads of a replica.
 
 use std::ops::Range;
+use std::process::Output;
 use std::time::{Duration, Instant};
 
 use fernhollow::wire::ReplyError;
@@ -12,7 +13,7 @@ use tokio::task::JoinSet;
 use vsrlog::{Client, ReplicaId};
 use vsrlog_harness::launcher::ReplicaProcesses;
 
-use crate::fixture::{TestCluster, expect_error, wait_until};
+use crate::fixture::{TestCluster, check_error, wait_until};
 
 const BATCH_SIZE: u128 = 8_000;
 
@@ -68,6 +69,22 @@ async fn fill_memory(ledger: &LedgerClient) {
         };
         assert!(is_memory_refusal(&error), "{error}");
     }
+}
+
+/// Returns the output of `status` while not even one reference fits. A checkpoint that ends after [`fill_memory`] frees
+/// the details of its records, and the memory is then filled again.
+async fn run_status_at_memory_limit(cluster: &TestCluster, ledger: &LedgerClient) -> Output {
+    const REFERENCE_BYTES: u64 = 64;
+    for _ in 0..10 {
+        fill_memory(ledger).await;
+        let output = cluster.build_client_command("status").output().unwrap();
+        let memory =
+            ledger.get_log_client().get_status(ReplicaId(0)).await.unwrap().memory.unwrap();
+        if memory.state_bytes + REFERENCE_BYTES > memory.max_state_bytes {
+            return output;
+        }
+    }
+    panic!("a reference fits after each of 10 refusals");
 }
 
 async fn create_transfers(ledger: &LedgerClient, batch_count: i128) {
@@ -163,9 +180,9 @@ async fn memory_limit_is_reported_and_stops_neither_freezes_nor_plain_transfers(
     cluster.create_initial_balance();
     let ledger = cluster.connect_ledger().await;
     create_accounts(&ledger, 0..1).await.unwrap();
-    fill_memory(&ledger).await;
 
-    expect_error(&mut cluster.build_client_command("status"), "has reached its memory limit");
+    let status_output = run_status_at_memory_limit(&cluster, &ledger).await;
+    check_error(status_output, "has reached its memory limit", "status");
     assert!(cluster.run_client("limits").contains("Memory of accounts, holds and references"));
     let memory = ledger.get_log_client().get_status(ReplicaId(0)).await.unwrap().memory.unwrap();
     assert!(memory.is_almost_full() && memory.refusal_count >= 3, "{memory:?}");
