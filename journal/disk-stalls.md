@@ -9,7 +9,7 @@ The slowest 1% of `mission` and `million` [waited for log writes](where-the-time
 
 ## What the device does
 
-`perf` recorded every block request on a dedicated 32-vCPU machine, beside three probes of 4 KiB: a read, a write and a synced write. EXPERIMENT_COMMIT has the scripts.
+`perf` recorded every block request on a dedicated 32-vCPU machine, beside three probes of 4 KiB: a read, a write and a synced write.
 
 | Run of `915c960b` | p50, p99 (ms) | p99 of the probes: read, write, synced write | Steal |
 |---|---|---|---|
@@ -54,4 +54,3 @@ The limit differs between hosts, and presumably with their other tenants.
 
 Creating 40 million accounts wrote 17 GiB in 15 s: for each replica, 32 bytes for each account to the log, zeros for its new files, and 16 bytes to checkpoints.
 A request now has whole ids and four columns, which is 17 bytes for each account of the scenarios. Packing the ids too would let a request of 16 kB grow into a checkpoint of 256 kB, before the reserve of a full disk knows of it.
-
