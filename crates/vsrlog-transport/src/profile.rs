@@ -34,10 +34,6 @@ const MAX_UNACKNOWLEDGED_PACKET_COUNT: u32 = 3;
 /// The first loss of a last packet is noticed that much later (`journal/small-requests.md`).
 pub(crate) const MIN_DENSE_CONNECTION_COUNT: usize = 64;
 pub(crate) const DENSE_ACK_DELAY: Duration = Duration::from_millis(25);
-/// From this many connections of a replica's thread on, each is used so rarely that most ACKs of replies would still need
-/// a packet. Further clients wait for their next request instead (`journal/commit-path-cost.md`).
-const MIN_LONG_ACK_DELAY_CONNECTION_COUNT: usize = 256;
-const LONG_ACK_DELAY: Duration = Duration::from_millis(200);
 
 /// Properties of the network and of the hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,13 +112,6 @@ impl Profile {
     /// Returns the time for which the prober expects the peer to withhold an ACK.
     pub(crate) fn get_expected_ack_delay(self) -> Duration {
         if self.is_between_replicas() { Duration::ZERO } else { MAX_ACK_DELAY }
-    }
-
-    /// Returns the ACK delay for the next connection of a driver that has `connection_count`, if it exceeds
-    /// [`DENSE_ACK_DELAY`].
-    pub(crate) fn find_long_ack_delay(self, connection_count: usize) -> Option<Duration> {
-        (self == Self::ClientAcceptor && connection_count >= MIN_LONG_ACK_DELAY_CONNECTION_COUNT)
-            .then_some(LONG_ACK_DELAY)
     }
 
     /// Returns how often a dialer checks an idle destination for a restart.

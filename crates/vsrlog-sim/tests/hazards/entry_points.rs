@@ -185,13 +185,12 @@ fn distant_entry_point_does_not_count_as_slow() {
 
 #[test]
 fn overload_of_backlogged_entry_points_excludes_none() {
-    assert_eq!(run_overload(true, 1), 0);
+    assert_eq!(run_overload(true), 0);
 }
 
 #[test]
 fn overload_leaves_a_majority_of_the_entry_points_and_moves_no_client_back_and_forth() {
-    // Whether one replica lags enough for an exclusion depends on how its entries are batched.
-    assert!((1..=4).map(|slowdown| run_overload(false, slowdown)).sum::<u64>() > 0);
+    assert!(run_overload(false) > 0);
 }
 
 #[test]
@@ -254,7 +253,7 @@ fn overload_shortens_the_hold_time_of_an_excluded_entry_point() {
 
 /// Overloads the state machines, checks the recommendations and the clients' moves, and returns the number of
 /// exclusions. The requests exceed what an entry point admits only if `is_backlogged`.
-fn run_overload(is_backlogged: bool, slowdown: u32) -> u64 {
+fn run_overload(is_backlogged: bool) -> u64 {
     let mut protocol = configure_single_entry_ranges();
     if !is_backlogged {
         protocol.max_range_bytes = ProtocolConfig::default().max_range_bytes;
@@ -262,7 +261,7 @@ fn run_overload(is_backlogged: bool, slowdown: u32) -> u64 {
     let (mut cluster, _) = start_with_protocol(protocol);
     let clients = ALL.map(|replica| add_settled_client(&mut cluster, replica));
     for (replica, factor) in ALL.into_iter().zip([400, 410, 420, 430, 440, 450]) {
-        cluster.slow_stage(replica, Stage::Apply, factor * slowdown);
+        cluster.slow_stage(replica, Stage::Apply, factor);
     }
     let notifications = cluster.copy_packets(match_packets!(Payload::ViewNotification(_)));
     let requests = cluster.copy_packets(match_packets!(Payload::Request(..)));
@@ -408,37 +407,6 @@ fn high_load_shares_messages_and_a_large_request_does_not_wait() {
     cluster.submit_request_with(clients[2], large);
     cluster.wait_for_packet(headers);
     assert!(cluster.get_time() - start <= 3 * cluster.get_options().network.max_delay);
-}
-
-#[test]
-fn many_overlapping_requests_share_messages_and_two_do_not_wait() {
-    let mut options = ClusterOptions::default();
-    options.network.set_zone_round_trips(&options.zones, |_, _| Duration::from_millis(2));
-    let (mut cluster, _) = start_with_options(options);
-    let client = cluster.add_client_at(ClientLocation::At(A));
-    cluster.commit_request(client);
-    let copy_prepares = |cluster: &mut Cluster| {
-        cluster.copy_packets(match_packets!(Payload::Prepare(..), |p| p.destination == B))
-    };
-    let prepares = copy_prepares(&mut cluster);
-
-    for _ in 0..200 {
-        cluster.submit_request(client);
-        cluster.run_for(Duration::from_micros(100));
-    }
-
-    let prepare_count = cluster.get_matched_packets(prepares).len();
-    assert!((38..=46).contains(&prepare_count), "{prepare_count}");
-    cluster.remove_rule(prepares);
-
-    cluster.wait_for_convergence();
-    let (prepares, max_delay) =
-        (copy_prepares(&mut cluster), cluster.get_options().network.max_delay);
-    cluster.submit_request(client);
-    cluster.run_for(max_delay);
-    cluster.submit_request(client);
-    cluster.run_for(2 * max_delay);
-    assert_eq!(cluster.get_matched_packets(prepares).len(), 2);
 }
 
 #[test]

@@ -3,7 +3,6 @@
 //! Cargo unifies features, and `rustls::ClientConfig::builder` panics if two providers are enabled. The adapters that
 //! quinn and rustls include each enable one, and would break a program that uses the other (`journal/tls-provider.md`).
 
-mod ack_parameters;
 mod packet_protection;
 mod provider;
 mod session;
@@ -13,4 +12,4 @@ mod tests;
 
 pub(crate) use self::packet_protection::ResetKey;
 pub(crate) use self::provider::build_provider;
-pub(crate) use self::session::{DelayedAckConfig, QUIC_VERSION, TlsConfig};
+pub(crate) use self::session::{QUIC_VERSION, TlsConfig};

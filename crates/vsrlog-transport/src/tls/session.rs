@@ -2,7 +2,6 @@
 
 use std::any::Any;
 use std::sync::Arc;
-use std::time::Duration;
 
 use quinn_proto::crypto::{
     self, ExportKeyingMaterialError, HeaderKey, KeyPair, Keys, PacketKey, UnsupportedVersion,
@@ -13,7 +12,6 @@ use rustls::pki_types::ServerName;
 use rustls::quic::{self, ClientConnection, KeyChange, ServerConnection, Space, Version};
 use rustls::{ClientConfig, ServerConfig};
 
-use super::ack_parameters::replace_ack_delays;
 use super::packet_protection::DerivedKey;
 use super::provider::CIPHER_SUITE;
 
@@ -22,12 +20,6 @@ pub(crate) const QUIC_VERSION: u32 = 1;
 /// A `ClientConfig` or `ServerConfig` for TLS 1.3 with an application protocol, with the interface of quinn.
 pub(crate) struct TlsConfig<C>(pub(crate) Arc<C>);
 
-/// An acceptor's configuration whose connections ask their peers to delay ACKs by `ack_delay`.
-pub(crate) struct DelayedAckConfig {
-    pub(crate) tls: Arc<TlsConfig<ServerConfig>>,
-    pub(crate) ack_delay: Duration,
-}
-
 struct Session {
     connection: quic::Connection,
     side: Side,
@@ -35,8 +27,6 @@ struct Session {
     space: Space,
     /// The source of the next key update.
     secrets: Option<quic::Secrets>,
-    /// See [`DelayedAckConfig`].
-    peer_ack_delay: Option<Duration>,
 }
 
 fn check_version(version: u32) -> Result<Version, UnsupportedVersion> {
@@ -103,39 +93,16 @@ impl crypto::ServerConfig for TlsConfig<ServerConfig> {
         _: u32,
         parameters: &TransportParameters,
     ) -> Box<dyn crypto::Session> {
-        Box::new(Session::accept(&self, parameters))
-    }
-}
-
-impl crypto::ServerConfig for DelayedAckConfig {
-    fn initial_keys(&self, version: u32, id: &ConnectionId) -> Result<Keys, UnsupportedVersion> {
-        self.tls.initial_keys(version, id)
-    }
-
-    fn retry_tag(&self, version: u32, id: &ConnectionId, packet: &[u8]) -> [u8; 16] {
-        self.tls.retry_tag(version, id, packet)
-    }
-
-    fn start_session(
-        self: Arc<Self>,
-        _: u32,
-        parameters: &TransportParameters,
-    ) -> Box<dyn crypto::Session> {
-        let peer_ack_delay = Some(self.ack_delay);
-        Box::new(Session { peer_ack_delay, ..Session::accept(&self.tls, parameters) })
+        let parameters = encode_parameters(parameters);
+        let connection = ServerConnection::new(Arc::clone(&self.0), Version::V1, parameters)
+            .expect("the configuration supports QUIC");
+        Box::new(Session::new(connection.into(), Side::Server))
     }
 }
 
 impl Session {
-    fn accept(config: &TlsConfig<ServerConfig>, parameters: &TransportParameters) -> Self {
-        let parameters = encode_parameters(parameters);
-        let connection = ServerConnection::new(Arc::clone(&config.0), Version::V1, parameters)
-            .expect("the configuration supports QUIC");
-        Self::new(connection.into(), Side::Server)
-    }
-
     fn new(connection: quic::Connection, side: Side) -> Self {
-        Self { connection, side, space: Space::Initial, secrets: None, peer_ack_delay: None }
+        Self { connection, side, space: Space::Initial, secrets: None }
     }
 
     fn has_handshake_data(&self) -> bool {
@@ -185,9 +152,8 @@ impl crypto::Session for Session {
     }
 
     fn transport_parameters(&self) -> Result<Option<TransportParameters>, TransportError> {
-        let Some(bytes) = self.connection.quic_transport_parameters() else { return Ok(None) };
-        let replaced = self.peer_ack_delay.and_then(|delay| replace_ack_delays(bytes, delay));
-        Ok(Some(TransportParameters::read(self.side, &mut replaced.as_deref().unwrap_or(bytes))?))
+        let Some(mut bytes) = self.connection.quic_transport_parameters() else { return Ok(None) };
+        Ok(Some(TransportParameters::read(self.side, &mut bytes)?))
     }
 
     fn write_handshake(&mut self, bytes: &mut Vec<u8>) -> Option<Keys> {

@@ -1,7 +1,7 @@
 //! Queues are bounded, and one full queue does not block another.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use quinn_proto::{Dir, Side, StreamId};
 use vsrlog_format::message::{HEADER_SIZE, Message, Payload, StatusQuery, TrafficClass};
@@ -382,37 +382,4 @@ fn answer_keeps_its_guard_until_it_is_acknowledged() {
     relay.set_conditions(healthy);
     assert!(client.receive_messages(1) == [response]);
     wait_until(|| std::sync::Arc::strong_count(&guard) == 1);
-}
-
-#[test]
-fn client_among_many_delays_its_ack_and_still_gets_a_lost_answer() {
-    let cluster = Cluster::new();
-    let replica = start_with_one_client_thread(&cluster);
-    let config = cluster.configure_client(&[replica.get_address()]);
-    let _idle_clients: Vec<_> = (0..256).map(|_| cluster.start_client(config.clone())).collect();
-    (0..256).for_each(|_| _ = replica.wait_for_client());
-    let relay = Relay::start(replica.get_address(), Conditions::default());
-    let (client, address) = cluster.connect_client(&replica, relay.address);
-    let guard = std::sync::Arc::new(());
-    let send_answer = |number| {
-        let (response, pending) = (create_response(number, 100), &mut Default::default());
-        replica.transport.queue_response(address.connection, response, guard.clone(), pending);
-    };
-
-    // Any other packet of the client can carry an ACK earlier.
-    wait_until(|| {
-        let start_time = Instant::now();
-        send_answer(1);
-        client.receive_messages(1);
-        wait_until(|| std::sync::Arc::strong_count(&guard) == 1);
-        start_time.elapsed() >= Duration::from_millis(200)
-    });
-
-    relay.set_conditions(Conditions { loss_probability: 1.0, ..Default::default() });
-    relay.take_counters();
-    send_answer(2);
-    wait_until(|| relay.take_counters().received_bytes > 200);
-    relay.set_conditions(Conditions::default());
-    assert!(client.receive_messages(1) == [create_response(2, 100)]);
-    assert_eq!(replica.transport.get_statistics().established_connection_count, 257);
 }

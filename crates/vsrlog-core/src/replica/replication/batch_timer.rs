@@ -1,11 +1,7 @@
-//! Delays small requests while earlier ones are uncommitted, so that one message carries many.
+//! Delays small requests under a high load, so that one message carries many.
 //!
-//! Each `Prepare` wakes threads on every replica and causes a dozen acknowledgements, whatever its size. Without a delay,
-//! the event loop sends one for each request until it is saturated, and large requests then queue behind that work.
-//!
-//! The interval between batches grows with the number of uncommitted ops, so a lone request never waits. From
-//! `batching_ops_per_s` on it has its full length. A large body, whose transfer is the longest step, is never delayed.
-//! See `journal/commit-path-cost.md`.
+//! Each `Prepare` wakes threads on every replica and causes a dozen acknowledgements, whatever its size.
+//! Below `batching_ops_per_s` nothing is delayed. Nor is a large body, whose transfer is the longest step.
 
 use std::time::Duration;
 
@@ -17,20 +13,17 @@ use crate::replica::context::StepContext;
 use crate::replica::time::clock::Clock;
 
 const MIN_UNDELAYED_BYTES: usize = 64 << 10;
-/// Below `batching_ops_per_s`, each uncommitted op adds this to the interval, up to half of its full length.
-const INTERVAL_PER_UNCOMMITTED_OP: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(in crate::replica) struct BatchTimer {
     /// In machine time.
-    started_at: Instant,
-    full_interval: Duration,
+    due_at: Instant,
 }
 
 impl BatchTimer {
-    /// Returns the timer of a batch that follows the current one after at most `full_interval`.
-    pub(in crate::replica) fn start(clock: &Clock, full_interval: Duration) -> Self {
-        Self { started_at: clock.get_machine_time().monotonic, full_interval }
+    /// Returns the timer of a batch that follows the current one after `interval`.
+    pub(in crate::replica) fn start(clock: &Clock, interval: Duration) -> Self {
+        Self { due_at: clock.get_machine_time().monotonic + interval }
     }
 
     /// Makes the batch due if `submission` is large.
@@ -42,21 +35,12 @@ impl BatchTimer {
 
     /// Returns whether the batch is due. Otherwise a step runs when it is.
     pub(in crate::replica) fn poll_due(self, context: &StepContext, actions: &mut Actions) -> bool {
-        let due_at = self.started_at + self.compute_interval(context);
-        let is_due = context.clock.get_machine_time().monotonic >= due_at;
+        let is_due =
+            !context.is_batching() || context.clock.get_machine_time().monotonic >= self.due_at;
         if !is_due {
-            actions.request_step_at(due_at);
+            actions.request_step_at(self.due_at);
         }
         is_due
-    }
-
-    fn compute_interval(self, context: &StepContext) -> Duration {
-        if context.is_batching() {
-            return self.full_interval;
-        }
-        let op_count = context.consensus.get_head().op.count_since(context.consensus.get_commit());
-        let interval = INTERVAL_PER_UNCOMMITTED_OP * op_count.try_into().unwrap_or(u32::MAX);
-        interval.min(self.full_interval / 2)
     }
 }
 
