@@ -72,7 +72,7 @@ their sync marker, and 0.16 for 8,000 transfers at 20 ns. The median is 2.0 to 2
    in `mission`, and [16 and 51 ms](steady-checkpoints.md) in `million`, with builds that had some of the changes. **These runs do not show whether the device or the product's pattern of writes causes the stalls,** because no probe ran beside them.
    The five slowest episodes of each run of `mission` all began in the first 12 s, and 9 of those 15 in the first 2 s, so the writes that create the accounts are a suspect. In `million`, the suspect is the size of the log's ring of files. One disk for each replica is untested.
 2. **The median of `mission` leaves only 1 ms below 7.** Sending takes 4.0 to 4.1 ms against 2.4, including the emulator, and the write takes 1.5 to 1.6 against 0.3.
-3. **The primary's event loop** uses 0.8 cores in `million`. It is [the next cause of the tail](core-placement.md#what-remains-without-a-disk): in memory, that load had a p99 of 10.1 ms, and `mission` 7.1, before the harness's change.
+3. **The primary's event loop** uses 0.8 cores in `million`. It is [the next cause of the tail](core-placement.md#what-remains-without-a-disk): in memory, that load had a p99 of 10.1 ms, and `mission` 7.1, before the harness's change. [Later runs](commit-path-cost.md#the-event-loop) do not support that cause.
 
 ## Release `0230f188`
 
