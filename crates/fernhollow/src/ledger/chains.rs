@@ -14,34 +14,41 @@ pub(super) trait TransferExecutor {
     fn revert_transfers(&mut self, indexes: Range<usize>);
 }
 
-/// Decides the transfers at `indexes`, which ascend, and all of their chains. Only a result of `ok` is not final.
+/// Decides all transfers. Only a result of `ok` is not final.
 #[inline(always)]
 pub(super) fn decide_transfers(
     executor: &mut impl TransferExecutor,
     items: &[TransferItem],
-    indexes: impl Iterator<Item = usize>,
     results: &mut [TransferResult],
 ) {
-    let mut chain_end = 0;
-    for start in indexes {
-        if start < chain_end {
+    let mut index = 0;
+    while index < items.len() {
+        if items[index].is_linked() {
+            index = decide_chain(executor, items, index, results);
             continue;
         }
-        if !items[start].is_linked() {
-            if results[start] == TransferResult::Ok {
-                results[start] = executor.execute_transfer(start);
-            }
-            continue;
+        if results[index] == TransferResult::Ok {
+            results[index] = executor.execute_transfer(index);
         }
-        let last = (start..items.len()).find(|&index| !items[index].is_linked());
-        chain_end = last.map_or(items.len(), |last| last + 1);
-        let results = &mut results[start..chain_end];
-        if last.is_none() {
-            fail_new_transfers(results, TransferResult::LinkedChainOpen);
-        } else {
-            execute_chain(executor, start, results);
-        }
+        index += 1;
     }
+}
+
+/// Decides the chain whose first transfer is at index `start`, and returns the index after it.
+#[inline(never)]
+pub(super) fn decide_chain(
+    executor: &mut impl TransferExecutor,
+    items: &[TransferItem],
+    start: usize,
+    results: &mut [TransferResult],
+) -> usize {
+    let last = (start..items.len()).find(|&index| !items[index].is_linked());
+    let end = last.map_or(items.len(), |last| last + 1);
+    match last {
+        Some(_) => execute_chain(executor, start, &mut results[start..end]),
+        None => fail_new_transfers(&mut results[start..end], TransferResult::LinkedChainOpen),
+    }
+    end
 }
 
 /// Executes the chain that begins at index `start` and has `results`.

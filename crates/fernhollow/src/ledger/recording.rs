@@ -19,6 +19,7 @@ use super::journal::{SampledAccount, iter_sampled_offsets};
 use super::totals::{CREDIT, DEBIT, Posting, TotalTable, locate_total};
 use crate::records::Transfer;
 use crate::results::TransferResult;
+use crate::table::prefetch;
 use crate::wire::{MAX_BATCH_SIZE, TransferItem};
 
 /// With fewer cores, the stages would only take turns with the apply thread.
@@ -129,6 +130,9 @@ impl Ledger {
     fn insert_ids(&mut self) -> Vec<SampledAccount> {
         self.tables.holds.update_deadlines();
         let Self { batch, balances, .. } = self;
+        // Unless an id is repeated, these are the sampled transfers. A worker's core has them.
+        (iter_sampled_offsets(self.counters.write_op, batch.items.len()))
+            .for_each(|index| prefetch(&batch.accounts[index]));
         let record_count = self.history.insert_ids(&batch.id_keys, &batch.results);
         self.size_estimate.add_batch(batch, record_count);
 
