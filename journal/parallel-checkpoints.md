@@ -40,3 +40,13 @@ from 256 MiB to 1 GiB, and at most 25% more than the previous one. Three replica
 | Following the rate | 5,480,000 | 37 | 2,800 | 7.0 |
 
 The probable cause is the first touch of 1.2 GiB of records and of more log files under load, so a long run might differ. The commit "Lengthen the checkpoint interval under a high load" holds it, and the next one removes it.
+
+## The remaining serial parts
+
+These changes also alter no byte. Together they lowered a checkpoint's elapsed time from 119 to 81 ns for each plain transfer, and from 136 to 99 with holds and references
+([one run each](staged-apply.md#measurements)). They were not timed separately.
+
+- The threads that sort the id index also encode its chunks. Only a chunk that spans two tasks is left to the writing thread.
+- A period of 4,096 ms has at most four dense runs, so above about 5,000,000 transfers/s some checkpoints sorted and encoded millions of entries on one thread. Such a run is now streamed unless it must be merged.
+- The spans of id time are listed in parallel, and the filter is finished beside the account index and the totals.
+- The groups of holds and statuses are sorted and merged in parallel, and the journal reads the details of records with a cursor instead of a search.

@@ -22,8 +22,8 @@ use crate::results::TransferResult;
 use crate::table::prefetch;
 use crate::wire::{MAX_BATCH_SIZE, TransferItem};
 
-/// With fewer cores, the stages would only take turns with the apply thread.
-const MIN_STAGING_CORE_COUNT: usize = 4;
+/// With fewer cores, the stages would share one with a checkpoint, and a read would wait for its time slice.
+const MIN_STAGING_CORE_COUNT: usize = 6;
 /// Fewer transfers do not repay a wake-up.
 const MIN_WAKING_TRANSFER_COUNT: usize = 6_000;
 /// Beyond either of these, the apply thread completes the stages. That bounds their memory, and the wait of a read.

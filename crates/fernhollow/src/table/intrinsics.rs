@@ -20,26 +20,6 @@ pub(crate) fn prefetch<T>(address: *const T) {
     let _ = address;
 }
 
-/// Calls `run`. What is inlined into it uses AVX-512 if the processor has that, which adds 64-bit vector minimums and shifts.
-#[inline(always)]
-pub(crate) fn run_vectorized<T>(run: impl FnOnce() -> T) -> T {
-    #[cfg(target_arch = "x86_64")]
-    {
-        #[target_feature(enable = "avx512f,avx512vl,bmi2")]
-        fn run_with_avx512<T>(run: impl FnOnce() -> T) -> T {
-            run()
-        }
-        if is_x86_feature_detected!("avx512vl")
-            && is_x86_feature_detected!("avx512f")
-            && is_x86_feature_detected!("bmi2")
-        {
-            // SAFETY: the processor has the enabled features.
-            return unsafe { run_with_avx512(run) };
-        }
-    }
-    run()
-}
-
 /// Starts loading all cache lines of `values`.
 #[inline(always)]
 pub(crate) fn prefetch_slice<T>(values: &[T]) {

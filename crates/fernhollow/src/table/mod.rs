@@ -14,7 +14,7 @@ mod row_pool;
 pub(crate) use burst::{prefetch_buckets, prefetch_values};
 pub(crate) use column::Column;
 pub(crate) use hash_index::{HashIndex, IdHash, IdHasher, IndexPool};
-pub(crate) use intrinsics::{CACHE_LINE_BYTES, prefetch, prefetch_slice, run_vectorized};
+pub(crate) use intrinsics::{CACHE_LINE_BYTES, prefetch, prefetch_slice};
 pub(crate) use parallel::{map_in_parallel, run_in_parallel, run_pipeline, start_or_defer};
 pub(crate) use row_map::{KeyedRow, LoadBuffer, RowLoader, RowMap};
 pub(crate) use row_pool::{OwnedRow, RowPool};

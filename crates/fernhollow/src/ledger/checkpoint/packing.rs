@@ -5,8 +5,6 @@ use std::ops::{Range, RangeInclusive};
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::table::run_vectorized;
-
 /// The bits that fit in a word beside those of an incomplete byte.
 const MAX_APPEND_WIDTH: u32 = 56;
 
@@ -128,15 +126,10 @@ impl<const N: usize> Layout<N> {
         rows: impl ExactSizeIterator<Item = [u64; N]> + Clone,
         bytes: &mut Vec<u8>,
     ) -> Self {
-        run_vectorized(
-            #[inline(always)]
-            || {
-                let layout = Self::fit_rows(rows.clone());
-                bytes.extend_from_slice(layout.as_bytes());
-                layout.encode_rows(rows, bytes);
-                layout
-            },
-        )
+        let layout = Self::fit_rows(rows.clone());
+        bytes.extend_from_slice(layout.as_bytes());
+        layout.encode_rows(rows, bytes);
+        layout
     }
 
     /// Appends the header and the rows of the page that [`Layout::fit_page`] returns, and returns their number.
@@ -147,21 +140,10 @@ impl<const N: usize> Layout<N> {
         get_row: impl Fn(usize) -> ([u64; N], usize),
         bytes: &mut Vec<u8>,
     ) -> usize {
-        run_vectorized(
-            #[inline(always)]
-            || {
-                let layout = Self::fit_page(row_count, capacity, &get_row);
-                layout.encode_page_header(bytes);
-                layout.encode_rows(
-                    (0..layout.count_rows()).map(
-                        #[inline(always)]
-                        |index| get_row(index).0,
-                    ),
-                    bytes,
-                );
-                layout.count_rows()
-            },
-        )
+        let layout = Self::fit_page(row_count, capacity, &get_row);
+        layout.encode_page_header(bytes);
+        layout.encode_rows((0..layout.count_rows()).map(|index| get_row(index).0), bytes);
+        layout.count_rows()
     }
 
     /// Removes what [`Layout::pack_rows`] appended from the start of `bytes`, and returns the rows.
