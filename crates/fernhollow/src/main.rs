@@ -101,9 +101,11 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Operator(command) => command.load_started_replica()?,
         _ => None,
     };
-    allocator::configure_allocators(
-        replica.as_ref().and_then(|(config, _)| find_memory_limit(config)),
-    );
+    let server_config = match &command {
+        Command::Deployment(command) => command.load_started_config()?,
+        _ => replica.as_ref().map(|(config, _)| config.clone()),
+    };
+    allocator::configure_allocators(server_config.as_ref().and_then(find_memory_limit));
     let result = match command {
         Command::Operator(command) => command.run_command(|| {
             let (config, id) = replica.expect("only `start` creates a ledger");

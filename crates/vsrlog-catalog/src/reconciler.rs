@@ -117,7 +117,12 @@ impl Reconciler {
             self.unconfirmed_ids.remove(&group_id);
             self.groups.insert(group_id, group);
         }
-        if assignments.is_complete && !self.is_synchronized {
+        // A catalog without a record of itself is not initialized yet.
+        let is_initialized = || {
+            let mut groups = self.groups.iter();
+            groups.any(|(id, group)| group.is_catalog() && !self.unconfirmed_ids.contains(id))
+        };
+        if assignments.is_complete && !self.is_synchronized && is_initialized() {
             self.is_synchronized = true;
             self.groups.retain(|group_id, group| {
                 group.has_member(self.node) || !self.unconfirmed_ids.contains(group_id)

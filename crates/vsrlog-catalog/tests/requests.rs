@@ -153,6 +153,12 @@ fn pages_cover_every_group_once() {
     assert_eq!(names, expected);
 
     let mut reconciler = Reconciler::new(NodeId(1), BootId(1), Vec::new());
+    let Answer::Assignments(page) = Catalog::default().execute_query(reconciler.create_query())
+    else {
+        panic!()
+    };
+    reconciler.handle_assignments(page);
+    assert!(!reconciler.is_synchronized());
     while !reconciler.is_synchronized() {
         let Answer::Assignments(page) = fixture.catalog.execute_query(reconciler.create_query())
         else {

@@ -16,6 +16,7 @@ mod failover;
 #[path = "../../../vsrlog-cli/tests/binary/fixture.rs"]
 mod fixture;
 mod full_disk;
+mod groups;
 mod history;
 mod import;
 mod import_files;
@@ -34,5 +35,8 @@ mod release_fixture;
 mod releases;
 mod resource_limits;
 mod restarts;
+#[expect(dead_code, reason = "the tests do not call its main function")]
+#[path = "../../examples/two_ledgers.rs"]
+mod two_ledgers;
 
 const PROGRAM_PATH: &str = env!("CARGO_BIN_EXE_fernhollow");

@@ -125,7 +125,7 @@ pub(super) fn check_authority_is_trusted(
 }
 
 pub(super) fn remove_old_authority(arguments: &ProbeArguments) -> anyhow::Result<()> {
-    let config = arguments.client.config.load_cluster_config()?;
+    let config = arguments.client.config.load_config()?;
     let (path, authority) = (&config.authority_certificate, load_authority(&config)?);
     check_file_has_no_key(path)?;
     let [_, .., newest] = &Certificate::load_all(path)?[..] else {

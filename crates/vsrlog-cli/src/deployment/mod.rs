@@ -28,6 +28,12 @@ pub enum DeploymentCommand {
 }
 
 impl DeploymentCommand {
+    /// Returns the configuration if the command is `node start`.
+    pub fn load_started_config(&self) -> anyhow::Result<Option<Config>> {
+        let Self::Node(node::Command::Start(arguments)) = self else { return Ok(None) };
+        arguments.config.load_config().map(Some)
+    }
+
     /// Runs the command, outside any async runtime. `create_state_machine` returns the initial state, and is called at each
     /// start of a group's replica.
     pub fn run_command<S: StateMachine + Send + 'static>(

@@ -16,7 +16,7 @@ use crate::process::{install_server_logger, run_async, watch_stop_signals};
 #[group(id = "node_start")]
 pub struct Arguments {
     #[command(flatten)]
-    config: ConfigArguments,
+    pub(crate) config: ConfigArguments,
     /// The node's index in the configuration file.
     #[arg(long, short, value_name = "ID")]
     node: u16,

@@ -192,3 +192,21 @@ fn backup_of_a_deleted_group_is_restored_as_a_cluster() {
         build_command_for(&restored, &format!("tail --timeout-ms {}", TIMEOUT.as_millis()));
     assert_eq!(expect_success(&mut tail), "first\nsecond\n");
 }
+
+#[test]
+fn authority_is_rotated_without_a_restart() {
+    let deployment = TestDeployment::start(&[0, 1, 2]);
+    for step in ["add-authority", "renew --force", "remove-old-authority --force"] {
+        deployment.run_command(&format!("certificate {step}"));
+        // A node reloads its files a moment after they have changed.
+        wait_until("the nodes accept the client", || {
+            deployment.build_command("node list").output().unwrap().status.success().then_some(())
+        });
+    }
+    wait_until("a group commits", || {
+        let mut commands = ["group create orders", "append --group orders first"].into_iter();
+        commands
+            .all(|command| deployment.build_command(command).output().unwrap().status.success())
+            .then_some(())
+    });
+}

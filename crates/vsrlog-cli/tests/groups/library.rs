@@ -175,6 +175,17 @@ fn node_that_cannot_start_a_replica_is_avoided() {
     deployment.wait_until_settled();
     deployment.create_group("new", 3).unwrap();
     assert!(deployment.client.find_route("new").wait().unwrap().find_member(NodeId(3)).is_some());
+
+    // Node 0 then has as few replicas as node 4 and a lower id, so it is the first target of the drain.
+    deployment.add_node(0);
+    deployment.wait_until_settled();
+    deployment.create_group("other", 3).unwrap();
+    wait_until("node 0 is usable again", || {
+        let report = deployment.client.list_nodes().wait().unwrap().swap_remove(0).record.report?;
+        (!report.has_creation_failure).then_some(())
+    });
+    deployment.drain_node(3);
+    assert!(deployment.client.find_route("new").wait().unwrap().find_member(NodeId(4)).is_some());
 }
 
 #[test]

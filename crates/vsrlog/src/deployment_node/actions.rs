@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use tokio::sync::Semaphore;
 use vsrlog_catalog::{
-    Action, Answer, GroupRecord, MembershipStep, Query, Request, plan_membership_step,
+    Action, Answer, GroupRecord, MembershipStep, Move, Query, Request, plan_membership_step,
 };
 use vsrlog_format::types::ReplicaId;
 
@@ -47,15 +47,22 @@ pub(super) async fn run_action(
     replica: Option<Replica>,
 ) -> Result<Outcome, String> {
     let (group_id, name) = (group.route.group_id, group.route.name.clone());
-    let is_creation = group.is_forming() && matches!(action, Action::Format | Action::Start);
+    // Another node may be able to take a new replica that this one cannot create.
+    let withdrawal = match group.find_move() {
+        _ if !matches!(action, Action::Format | Action::Start) => None,
+        Some(Move { id, target, .. }) if target.node == context.id => {
+            Some(Request::CancelMove { group_id, move_id: *id })
+        }
+        _ => group.is_forming().then_some(Request::AbandonFormation { group_id }),
+    };
     let result =
         attempt_action(Arc::clone(&context), &limits, group, action.clone(), replica).await;
     if let Err(error) = &result {
         tracing::warn!(group = name, id = %group_id, ?action, "the action has failed: {error}");
-        if is_creation {
+        if let Some(request) = withdrawal {
             context.creation_failure_time.send_replace(Some(Instant::now()));
             // If this fails too, the action is repeated.
-            let _ = submit_report(&context, Request::AbandonFormation { group_id }).await;
+            let _ = submit_report(&context, request).await;
         }
     }
     result

@@ -57,7 +57,7 @@ struct NodeContext {
     directories: GroupDirectories,
     catalog: CatalogSession,
     status: watch::Sender<NodeStatus>,
-    /// When it last failed to format or start the replica of a new group.
+    /// When it last failed to format or start a new replica.
     creation_failure_time: watch::Sender<Option<Instant>>,
 }
 

@@ -138,7 +138,8 @@ impl<'a> StartContext<'a> {
         disk_load.set_last_required_op(state_machine.get_last_required_op());
         let mut lifecycle = Lifecycle::new(replica, replica_config.data_directory.clone());
         if tenancy == Tenancy::ManyGroups {
-            lifecycle.span = tracing::error_span!("group", id = %config.cluster_id);
+            let name = config.group_name.as_deref().unwrap_or_default();
+            lifecycle.span = tracing::error_span!("group", id = %config.cluster_id, name);
         }
         Ok(Self {
             config,
