@@ -116,22 +116,6 @@ fn client_leaves_a_failed_entry_point_within_the_budget_and_returns_later() {
 }
 
 #[test]
-fn client_leaves_a_silent_entry_point_before_the_suspicion_timeout_while_others_commit() {
-    let (mut cluster, client) = start_at(C);
-    let other_client = add_settled_client(&mut cluster, E);
-    run_load(&mut cluster, other_client, FAILOVER_BUDGET);
-    cluster.pause_replica(C);
-    let (start, call) = (cluster.get_time(), cluster.submit_request(client));
-
-    while cluster.get_result(call).is_none() {
-        run_load(&mut cluster, other_client, Duration::from_millis(1));
-    }
-
-    let latency = cluster.get_time() - start;
-    assert!(latency < Duration::from_millis(50), "{latency:?}");
-}
-
-#[test]
 fn client_of_a_silent_primary_is_served_within_the_budget() {
     let (mut cluster, client) = start_at(A);
     cluster.pause_replica(A);

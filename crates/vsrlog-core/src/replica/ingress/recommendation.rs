@@ -126,11 +126,8 @@ impl Recommendation {
             *mark = mark.or((processed_op < median_op).then_some((median_op, now)));
             working.insert(replica);
             // Half of the timeout for a return, so that a lag near the limit causes no repetition.
-            // A replica that is merely slow keeps sending heartbeats, so one that is overdue too gets no more.
-            let has_whole_timeout = entry_points.replicas.contains(replica)
-                && !context.peers.find_overdue(now).contains(replica);
             let max_lag = context.peers.get_round_trip(replica)
-                + if has_whole_timeout { timeout } else { timeout / 2 };
+                + if entry_points.replicas.contains(replica) { timeout } else { timeout / 2 };
             let max_lag = if is_overloaded { max_lag.max(health_timeout / 4) } else { max_lag };
             if (is_lagging || is_degraded) && !is_overloaded
                 || mark.is_some_and(|(_, time)| now - time >= max_lag)
