@@ -62,3 +62,25 @@ three runs.
   disks. The uncommitted entries give the sessions' request numbers, but admission also relies on the applied state for the format, the version,
   the memory estimate, timers and the checkpoint schedule.
 - Clients get no notice, and the other timeouts still derive from `suspicion_timeout_ms`.
+
+## All scenarios with faults
+
+These are single runs on a dedicated 32-vCPU machine with a million accounts, shortly before `9b302282`. A shortened run also has its faults closer together. Steal was at most 0.07 cores unless stated.
+
+| Scenario | Duration (s) | Result | Bounds |
+|---|---|---|---|
+| `dead_entry_point` | 8, full | A maximum of 13.5 ms | Met |
+| `intermittent_backup` | 30, full | A p99 of 7.6 ms | Met |
+| `loss_30`, `loss_30_failover` | 12, 25 | A p99 of 58 ms, and a gap of 16 ms | Met |
+| `link_saturation` | 35 | A gap of 116 ms, and no view change | Met |
+| `flapping_backup` | 35 | A p99 of 8.4 ms | Met |
+| `failover_crash` | 15 | A median gap of 15.1 ms | Met |
+| `fast_full_restart` | 20, full | A gap of 1,593 ms | Met, but it specifies 40 million accounts |
+| `failover_silent` | 15 | A median gap of 39.1 ms | **35**. The margin of the timeout had half the usual time to decay, which may explain it. |
+| `failover_slow_disks` | 15, full | A maximum of 972 ms | **400** |
+| `fast_restart_during_zone_loss` | 14, full | A gap of 760 ms | **650** |
+| `backlog_view_change` | 20 | A gap of 247 ms, with 4.2 cores of steal | **200** |
+| `zone_loss` | 20 | A p99 of 10.6 ms | **10** |
+| `rolling_upgrade` | 20 | A gap of 55 ms | **Missed** |
+
+`far_behind` and `replace_all` did not run. [Error correction](error-correction.md) has `light_loss` and `corruption`.

@@ -55,3 +55,6 @@ None of these explanations is measured yet.
 
 Ratings alone give `intermittent_backup` a p99 of 7.6 ms, and `dead_entry_point` has a maximum of 13.5 ms without hedging. What hedging would still shorten is the wait for an entry point
 that falls silent without a crash notice, which is the suspicion timeout of 60 ms.
+
+A rule at the primary shortens that wait without hedging: it excludes a replica that both lags and is silent after half of the timeout. In one script of the simulator, the wait fell from 58.5 to 35.2 ms.
+It is in commit `bb339000`, and reverted, because it has not run on real processes. It may move the 10,000 clients of `single_transfers` whenever a replica is starved for 30 ms, so measure that and `loss_30` first.
