@@ -75,6 +75,12 @@ impl Scrubber {
     /// Verifies about 256 KiB, and returns ops that must be repaired from a peer, if it finds any.
     /// They are returned once in each cycle until they are repaired.
     pub fn run_step(&mut self) -> Result<Option<RangeInclusive<OpNumber>>, StorageError> {
+        let result = self.verify_next_records();
+        self.reader.release_buffer();
+        result
+    }
+
+    fn verify_next_records(&mut self) -> Result<Option<RangeInclusive<OpNumber>>, StorageError> {
         self.chunks.scrub_index()?;
         if self.requests.lock_rewrites().entries.is_none() {
             let entries = self.rescan.find_entries(&mut self.reader)?;

@@ -1,7 +1,7 @@
 //! Measures three node processes that each have a replica of many plain logs: the cost of an idle node, the
 //! throughput, and the pause after one is killed. It then reads every record back.
 //!
-//! The data goes below `TMPDIR`, and takes 40 MiB for each group.
+//! The data goes below `TMPDIR`, and takes 2 MiB for each group, and several GiB for the load.
 
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
@@ -24,8 +24,8 @@ type Result<T = ()> = std::result::Result<T, Box<dyn std::error::Error + Send + 
 
 const NODE_IDS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 const START_THREAD_COUNT: usize = 8;
-/// A group's heartbeats are frequent for 24 s after its last request, and its ticks for as long again.
-const SETTLING_TIME: Duration = Duration::from_secs(55);
+/// A group's heartbeats are frequent for 16 suspicion timeouts after its last request, and its ticks for as many again.
+const SETTLING_TIMEOUT_COUNT: u64 = 34;
 const MEASURING_TIME: Duration = Duration::from_secs(5);
 const CLOCK_TICKS_PER_S: f64 = 100.0;
 const RECORD_BYTES: usize = 64;
@@ -37,6 +37,18 @@ struct Arguments {
     /// The appends in flight, which are divided among the groups by Zipf's law. Each group has at least one.
     #[arg(long, default_value_t = 16_384)]
     call_count: usize,
+    /// Omits the measurement of the idle nodes, which takes minutes.
+    #[arg(long)]
+    skip_idle: bool,
+    /// Replaces `protocol.heartbeat_interval_ms`.
+    #[arg(long)]
+    heartbeat_interval_ms: Option<u64>,
+    /// Replaces `protocol.suspicion_timeout_ms`.
+    #[arg(long)]
+    suspicion_timeout_ms: Option<u64>,
+    /// Replaces `storage.segment_size_mib`.
+    #[arg(long)]
+    segment_size_mib: Option<u64>,
     /// Runs the node of this configuration file and id.
     #[arg(long, hide = true, requires = "node_id")]
     config: Option<PathBuf>,
@@ -72,7 +84,12 @@ fn main() -> Result {
 }
 
 fn list_groups(config: &Config, group_count: usize) -> Result<Vec<Config>> {
-    let create_route = |id: u128| config.create_route(id.into(), &format!("log-{id}"), &NODE_IDS);
+    let create_route = |id: u128| {
+        // The first primaries are spread over the nodes, as a catalog spreads them.
+        let mut nodes = NODE_IDS;
+        nodes.rotate_left(id as usize % NODE_IDS.len());
+        config.create_route(id.into(), &format!("log-{id}"), &nodes)
+    };
     (1..=group_count as u128).map(|id| Ok(config.to_group_config(&create_route(id)?)?)).collect()
 }
 
@@ -118,7 +135,8 @@ fn start_nodes(config_path: &Path, ids: &[NodeId], group_count: usize) -> Result
     Ok(nodes)
 }
 
-async fn measure_nodes(&Arguments { group_count, call_count, .. }: &Arguments) -> Result {
+async fn measure_nodes(arguments: &Arguments) -> Result {
+    let Arguments { group_count, call_count, .. } = *arguments;
     let (directory, runtime_directory) = (tempfile::tempdir()?, tempfile::tempdir_in("/dev/shm")?);
     let create_location =
         |id: &NodeId| Ok(ReplicaLocation::new(find_free_address()?.to_string(), id.0 as u8));
@@ -127,6 +145,13 @@ async fn measure_nodes(&Arguments { group_count, call_count, .. }: &Arguments) -
         &NODE_IDS.iter().map(create_location).collect::<Result<Vec<_>>>()?,
     )?;
     config.storage.runtime_directory = runtime_directory.path().to_owned();
+    for (setting, value) in [
+        (&mut config.protocol.heartbeat_interval_ms, arguments.heartbeat_interval_ms),
+        (&mut config.protocol.suspicion_timeout_ms, arguments.suspicion_timeout_ms),
+        (&mut config.storage.segment_size_mib, arguments.segment_size_mib),
+    ] {
+        *setting = value.unwrap_or(*setting);
+    }
     let config_path = directory.path().join("cluster.toml");
     config.save(&config_path)?;
     let groups = list_groups(&config, group_count)?;
@@ -141,21 +166,8 @@ async fn measure_nodes(&Arguments { group_count, call_count, .. }: &Arguments) -
     println!("{group_count} groups: all serve after {:.1?}", start_time.elapsed());
 
     let record_counts = logs.drain(..).map(|Log(_, record_count)| record_count).collect();
-    let core_counts = measure_cores(&nodes, tokio::time::sleep(MEASURING_TIME)).await?.1;
-    println!("soon after a request to each group: {core_counts:.2?} cores");
-    tokio::time::sleep(SETTLING_TIME - MEASURING_TIME).await;
-    let core_counts = measure_cores(&nodes, tokio::time::sleep(MEASURING_TIME)).await?.1;
-    for ((NodeProcess(child), replica), core_count) in
-        nodes.iter().zip(&config.nodes).zip(core_counts)
-    {
-        let count_entries =
-            |name| fs::read_dir(format!("/proc/{}/{name}", child.id())).map(Iterator::count);
-        let resident_mib = read_field(child, "statm", 1)? >> 8;
-        let (thread_count, descriptor_count) = (count_entries("task")?, count_entries("fd")?);
-        let disk_mib = measure_disk_bytes(&replica.data_directory)? >> 20;
-        println!(
-            "idle node: {core_count:.2} cores, {thread_count} threads, {descriptor_count} descriptors, {resident_mib} MiB of memory, {disk_mib} MiB of disk"
-        );
+    if !arguments.skip_idle {
+        measure_idle_nodes(&config, &nodes).await?;
     }
 
     let mut logs = connect_logs(&groups, record_counts).await?;
@@ -171,10 +183,11 @@ async fn measure_nodes(&Arguments { group_count, call_count, .. }: &Arguments) -
         );
     }
 
-    let kill_time = Instant::now();
-    drop(nodes.remove(0));
+    let (mut killed_node, kill_time) = (nodes.remove(0), Instant::now());
+    killed_node.0.kill()?;
     append_to_all(&mut logs).await?;
     println!("after a kill: all serve after {:.2?}", kill_time.elapsed());
+    drop(killed_node);
     let restart_time = Instant::now();
     nodes.extend(start_nodes(&config_path, &NODE_IDS[..1], group_count)?);
     println!("the node has opened all groups again after {:.1?}", restart_time.elapsed());
@@ -183,6 +196,29 @@ async fn measure_nodes(&Arguments { group_count, call_count, .. }: &Arguments) -
         "verified {} records",
         logs.iter().map(|Log(_, record_count)| record_count).sum::<u64>()
     );
+    Ok(())
+}
+
+async fn measure_idle_nodes(config: &Config, nodes: &[NodeProcess]) -> Result {
+    let settling_time =
+        Duration::from_millis(config.protocol.suspicion_timeout_ms * SETTLING_TIMEOUT_COUNT);
+    let core_counts = measure_cores(nodes, tokio::time::sleep(MEASURING_TIME)).await?.1;
+    println!("soon after a request to each group: {core_counts:.2?} cores");
+    tokio::time::sleep(settling_time.saturating_sub(MEASURING_TIME)).await;
+    let core_counts = measure_cores(nodes, tokio::time::sleep(MEASURING_TIME)).await?.1;
+    for ((NodeProcess(child), replica), core_count) in
+        nodes.iter().zip(&config.nodes).zip(core_counts)
+    {
+        let count_entries =
+            |name| fs::read_dir(format!("/proc/{}/{name}", child.id())).map(Iterator::count);
+        let resident_mib = read_field(child, "statm", 1)? >> 8;
+        let (thread_count, descriptor_count) = (count_entries("task")?, count_entries("fd")?);
+        let disk_mib = measure_disk_bytes(&replica.data_directory)? >> 20;
+        println!(
+            "idle node: {core_count:.2} cores, {thread_count} threads, {descriptor_count} descriptors, {resident_mib} MiB of memory, {disk_mib} MiB of disk"
+        );
+    }
+
     Ok(())
 }
 

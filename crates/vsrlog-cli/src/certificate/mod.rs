@@ -37,6 +37,9 @@ pub struct IssueArguments {
     config: ConfigArguments,
     #[command(flatten)]
     owner: OwnerArguments,
+    /// Limit the certificate to the groups of a deployment whose names start with PREFIX. It may be repeated.
+    #[arg(long = "group-prefix", value_name = "PREFIX")]
+    group_prefixes: Vec<String>,
     /// Where to write the two files. Nothing is overwritten [default: the authority's directory].
     #[arg(long, value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
@@ -98,7 +101,10 @@ fn list_certificates(config: &Config) -> anyhow::Result<()> {
     let mut rows = vec![create_header("FILE OWNER EXPIRES")];
     let mut add_row = |path: &Path, certificate: &Certificate| {
         let owner = certificate.identity.as_ref().map(Identity::to_string);
-        let owner = owner.unwrap_or_else(|| certificate.subject.clone());
+        let mut owner = owner.unwrap_or_else(|| certificate.subject.clone());
+        if !certificate.group_prefixes.is_empty() {
+            owner += &format!(" of {}*", certificate.group_prefixes.join("*,"));
+        }
         rows.push(vec![path.display().to_string(), owner, format_time(certificate.expiry_time)]);
     };
     for authority in Certificate::load_all(&config.authority_certificate)? {
@@ -142,7 +148,7 @@ fn issue_certificate(arguments: IssueArguments) -> anyhow::Result<()> {
         }
     };
     let authority = load_authority(&config)?.with_validity_days(arguments.validity.valid_days);
-    let issued = authority.issue_certificate(&identity)?;
+    let issued = authority.issue_limited_certificate(&identity, &arguments.group_prefixes)?;
     let directory =
         arguments.output_directory.unwrap_or(config.authority_certificate.with_file_name(""));
     vsrlog_storage::create_directory(&Path::new(".").join(&directory), 0o777)

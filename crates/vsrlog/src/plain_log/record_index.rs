@@ -3,7 +3,7 @@
 //! An index is built at the first partial read of its block, and is only cached. So it works for the blocks of every
 //! release, and a log that is never read this way has none. `journal/plain-log-writer.md` has the figures.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointError};
 use vsrlog_checkpoint::history_store::HistoryChunk;
@@ -121,19 +121,18 @@ impl RecordIndex {
 }
 
 /// The indexes of sealed blocks, by the key of their first chunk. Clones share them.
-#[derive(Clone)]
-pub(super) struct IndexCache(Arc<quick_cache::sync::Cache<u128, Arc<RecordIndex>>>);
-
-impl Default for IndexCache {
-    fn default() -> Self {
-        Self(Arc::new(quick_cache::sync::Cache::new(MAX_CACHED_INDEX_COUNT)))
-    }
-}
+#[derive(Clone, Default)]
+pub(super) struct IndexCache(Arc<OnceLock<quick_cache::sync::Cache<u128, Arc<RecordIndex>>>>);
 
 impl IndexCache {
+    /// An empty cache takes 24 KiB, so a log without a sealed block has none.
+    fn get_cache(&self) -> &quick_cache::sync::Cache<u128, Arc<RecordIndex>> {
+        self.0.get_or_init(|| quick_cache::sync::Cache::new(MAX_CACHED_INDEX_COUNT))
+    }
+
     /// Returns the index of the block with `key` and `frames`.
     pub(super) fn get_index(&self, key: u128, frames: &[u8]) -> Arc<RecordIndex> {
-        self.0.get(&key).unwrap_or_else(|| self.add_index(frames))
+        self.get_cache().get(&key).unwrap_or_else(|| self.add_index(frames))
     }
 
     pub(super) fn add_index(&self, frames: &[u8]) -> Arc<RecordIndex> {
@@ -141,7 +140,7 @@ impl IndexCache {
         index.extend_to(frames);
         let key = compose_key(index.end.position.op, index.end.timestamp.0 / NANOSECONDS_PER_MS);
         let index = Arc::new(index);
-        self.0.insert(key, Arc::clone(&index));
+        self.get_cache().insert(key, Arc::clone(&index));
         index
     }
 
@@ -154,7 +153,7 @@ impl IndexCache {
         let history = checkpoint.get_history();
         let chunk = history.iter_chunks(compose_key(op, 0)..=u128::MAX).next().transpose()?;
         Ok(chunk.and_then(|chunk| {
-            let index = self.0.get(&chunk.get_key())?;
+            let index = self.get_cache().get(&chunk.get_key())?;
             (index.first_op? <= op && index.end.offset as usize == chunk.get_size())
                 .then_some((chunk, index))
         }))

@@ -30,6 +30,9 @@ use super::spans::{PRECISION_DIVISOR, Span, Spans};
 use super::{LogBounds, Retention};
 use crate::Position;
 
+/// Up to this size the open block grows on demand, so that a rarely used log does not hold a whole block.
+const MAX_GROWING_BLOCK_BYTES: usize = 16 << 10;
+
 /// The size of a block, unless it is a single frame. A fetch returns at most one block.
 const BLOCK_BYTES: usize = 512 << 10;
 /// The longest duration of a new span. It bounds the error of a retention by age that is set later.
@@ -141,9 +144,13 @@ impl PlainLog {
         if self.open_frames.len() + size > BLOCK_BYTES {
             self.seal_block();
         }
+        if self.open_frames.len() + size > MAX_GROWING_BLOCK_BYTES {
+            let link_size = if self.open_frames.is_empty() { FRAME_HEADER_SIZE } else { 0 };
+            let remaining_size = BLOCK_BYTES.saturating_sub(self.open_frames.len());
+            self.open_frames.reserve_exact((link_size + size).max(remaining_size));
+        }
         if self.open_frames.is_empty() {
             self.open_index = Mutex::default();
-            self.open_frames.reserve_exact((FRAME_HEADER_SIZE + size).max(BLOCK_BYTES));
             if context.format >= FOURTH_FORMAT {
                 Frame::create_link(self.get_end()).append_to(&mut self.open_frames);
             }

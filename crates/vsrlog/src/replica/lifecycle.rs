@@ -25,7 +25,7 @@ use crate::runtime::{LoopWaker, timeout_at};
 use crate::stages::StageRecorder;
 
 /// The shortest interval between the polls of a [quiet](super::activity) replica's workers.
-const QUIET_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const QUIET_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct Lifecycle {
     pub(super) replica: ReplicaId,
@@ -170,9 +170,13 @@ impl Lifecycle {
         }
     }
 
+    pub(super) fn is_quiet(&self) -> bool {
+        self.is_quiet.load(Ordering::SeqCst)
+    }
+
     /// Returns when the next poll is due: after `interval`, or later while the replica is quiet.
     pub(super) fn compute_poll_time(&self, interval: Duration) -> Instant {
-        match self.is_quiet.load(Ordering::SeqCst) {
+        match self.is_quiet() {
             true => round_up_to_slot(Instant::now() + interval.max(QUIET_POLL_INTERVAL)),
             false => Instant::now() + interval,
         }
