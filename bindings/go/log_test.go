@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -127,4 +128,19 @@ func TestCloseEndsConcurrentCalls(t *testing.T) {
 	log.Close()
 	stopped.Wait()
 	assertRefusal(t, getError(log.Subscribe(Position{}).NextBatch(ctx)), ErrorKindClosed)
+}
+
+func TestGroupsOpenByName(t *testing.T) {
+	connectGroup := func(name string) (*LogClient, error) {
+		groupOptions := options
+		groupOptions.Group = name
+		return ConnectLog(ctx, os.Getenv("DEPLOYMENT_CONFIG"), groupOptions)
+	}
+	for _, name := range []string{"first", "second"} {
+		log := unwrapResult(connectGroup(name))
+		defer log.Close()
+		unwrapResult(log.Append(ctx, []byte(name)))
+		assertEqual(t, string(readItems(log.Subscribe(Position{Op: 1}), 1)[0].Body), name)
+	}
+	assertRefusal(t, getError(connectGroup("third")), ErrorKindConnect)
 }

@@ -30,6 +30,8 @@ type Options struct {
 	MaxPendingBytes uint64
 	// Whether the client uses the operator's certificate.
 	IsOperator bool
+	// The name of the group to open, if the configuration file is that of a deployment.
+	Group string
 }
 
 // Call is a call that has started. It continues whether or not a goroutine waits for it.
@@ -100,6 +102,9 @@ func connectSession(ctx context.Context, configPath string, options Options) (*s
 	}
 	go s.dispatchCompletions()
 	items := append(viewBytes(settings), configPath...)
+	if options.Group != "" {
+		items = append(append(items, 0), options.Group...)
+	}
 	if _, err := runCall(ctx, s, operationConnect, arguments{}, items, decodeNothing); err != nil {
 		s.Close()
 		return nil, err

@@ -11,7 +11,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from clusters import Cluster
+from clusters import Cluster, run_deployment
 
 BINDINGS = Path(__file__).resolve().parents[1]
 PREFIX = Path(os.environ["PREFIX"]).resolve()
@@ -31,7 +31,10 @@ def clusters(tmp_path, monkeypatch):
             cluster = clusters[name] = Cluster(executable, tmp_path / f"{program}-cluster", 3)
             cluster.start_replicas()
             monkeypatch.setenv(f"{name}_CONFIG", str(cluster.config_path))
-        yield clusters
+        executable = Path(os.environ["BIN_DIR"], "vsrlog")
+        with run_deployment(executable, tmp_path / "deployment", ["first", "second"]) as path:
+            monkeypatch.setenv("DEPLOYMENT_CONFIG", str(path))
+            yield clusters
     finally:
         for cluster in clusters.values():
             cluster.kill_replicas()

@@ -78,6 +78,8 @@ impl From<ClientError> for Failure {
             ClientError::Config(_) | ClientError::Certificate(_) => "ConfigError",
             ClientError::Incompatible { .. }
             | ClientError::WrongStateMachine { .. }
+            | ClientError::UnknownGroup { .. }
+            | ClientError::Catalog(_)
             | ClientError::Unreachable { .. }
             | ClientError::Transport(_) => "ConnectError",
             _ => "Error",

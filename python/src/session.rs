@@ -8,8 +8,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use vsrlog::{
-    Bytes, Client, ClientError, ClientOptions, Config, Connector, LogClient, OpNumber, ReplicaId,
-    Reply,
+    Bytes, Client, ClientError, ClientOptions, Config, LogClient, OpNumber, ReplicaId, Reply,
 };
 
 use crate::operation::{Operation, start_operation};
@@ -54,6 +53,7 @@ pub(crate) fn connect_session(
     connect_timeout: f64,
     max_pending_bytes: Option<usize>,
     operator: bool,
+    group: Option<String>,
 ) -> PyResult<Operation> {
     let mut options = ClientOptions {
         timeout: convert_seconds("timeout", timeout)?,
@@ -68,7 +68,7 @@ pub(crate) fn connect_session(
         let connect = async {
             let config = Config::load(config_path)?;
             let config = if operator { config.to_operator_config() } else { config };
-            Connector::new(&config, options)?.connect().await
+            Client::connect_to_target(&config, group.as_deref(), options).await
         };
         let _ = sender.send(vsrlog::Wait::wait(connect));
     })?;

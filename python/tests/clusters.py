@@ -1,5 +1,6 @@
 """Clusters of real replica processes, on loopback addresses that only this process uses."""
 
+import contextlib
 import ipaddress
 import itertools
 import os
@@ -91,3 +92,21 @@ class Cluster:
         result = subprocess.run(command, capture_output=True, text=True, cwd="/")
         assert (result.returncode, result.stderr) == (0, "")
         return result.stdout
+
+
+@contextlib.contextmanager
+def run_deployment(executable, directory, group_names):
+    """Run a deployment of one node with the given groups, and yield its configuration's path."""
+    config_path = directory / "cluster.toml"
+    location = f"--node={_host}:{next(_ports)}"
+    subprocess.run([executable, "deployment", "init", directory, location], check=True)
+    environment = {**os.environ, "VSRLOG_TIMEOUT_MS": str(int(TIMEOUT * 1000))}
+    config_option = f"--config={config_path}"
+    node = subprocess.Popen([executable, "node", "start", config_option, "--node=0"])
+    try:
+        command = [executable, "group", "create", config_option, "--replica-count=1", *group_names]
+        subprocess.run(command, check=True, env=environment)
+        yield config_path
+    finally:
+        node.kill()
+        node.wait()

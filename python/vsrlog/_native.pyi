@@ -108,6 +108,7 @@ def connect_session(
     connect_timeout: float,
     max_pending_bytes: int | None,
     operator: bool,
+    group: str | None,
 ) -> Operation: ...
 def append_records(session: Session, records: list[bytes]) -> Operation: ...
 def append_after(

@@ -60,15 +60,16 @@ class AsyncSession:
         connect_timeout: float = 10.0,
         max_pending_bytes: int | None = None,
         operator: bool = False,
+        group: str | None = None,
     ) -> Call[Self]:
-        """Connect to the cluster of a configuration file.
+        """Connect to the cluster of a configuration file, or to the `group` of its deployment.
 
         `timeout` limits each call, and `connect_timeout` the wait for a first replica, in seconds.
         `max_pending_bytes` limits the memory of incomplete calls. With `operator`, the client
         presents the configuration's `operator_certificate`, which calls that delete data need.
         """
         operation = _native.connect_session(
-            config_path, timeout, connect_timeout, max_pending_bytes, operator
+            config_path, timeout, connect_timeout, max_pending_bytes, operator, group
         )
         return Call(operation, cls)
 
@@ -134,6 +135,7 @@ class Session(Generic[A]):
         connect_timeout: float = 10.0,
         max_pending_bytes: int | None = None,
         operator: bool = False,
+        group: str | None = None,
     ) -> Self:
         """Connect as `AsyncSession.connect` does, and wait for the connection."""
         call: Call[Any] = cls._async_class.connect(
@@ -142,6 +144,7 @@ class Session(Generic[A]):
             connect_timeout=connect_timeout,
             max_pending_bytes=max_pending_bytes,
             operator=operator,
+            group=group,
         )
         return cls(call.wait())
 

@@ -3,6 +3,7 @@ package tests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tests.Assertions.*;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,19 @@ final class LogTest {
             testWriterStopsAtAFailureInJava(log);
         }
         testCloseEndsIncompleteCalls();
+        testGroupsOpenByName();
+    }
+
+    private static void testGroupsOpenByName() throws Exception {
+        Path configPath = Path.of(System.getenv("DEPLOYMENT_CONFIG"));
+        for (String name : List.of("first", "second")) {
+            try (LogClient log = LogClient.connect(configPath, OPTIONS.withGroup(name))) {
+                assertEqual(log.findLastPosition().join(), Optional.empty());
+                Position position = log.append(EMPTY).join();
+                assertEqual(log.findLastPosition().join(), Optional.of(position));
+            }
+        }
+        assertRefusal(ErrorKind.CONNECT, () -> LogClient.connect(configPath, OPTIONS.withGroup("third")));
     }
 
     private static void testAppendsExecuteOnceAndInOrderAcrossFailover(LogClient log) throws Exception {

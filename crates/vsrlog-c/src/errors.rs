@@ -38,6 +38,8 @@ fn classify_client_error(error: &ClientError) -> ErrorClass {
         ClientError::Config(_) | ClientError::Certificate(_) => ErrorKind::Config,
         ClientError::Incompatible { .. }
         | ClientError::WrongStateMachine { .. }
+        | ClientError::UnknownGroup { .. }
+        | ClientError::Catalog(_)
         | ClientError::Unreachable { .. }
         | ClientError::Transport(_) => ErrorKind::Connect,
         _ => ErrorKind::Other,

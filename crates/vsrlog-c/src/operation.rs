@@ -11,6 +11,7 @@ use zerocopy::TryFromBytes;
 #[repr(u8)]
 pub enum Operation {
     /// Starts the session. The items are `ConnectSettings`, followed by the UTF-8 path of the configuration file.
+    /// For a group of a deployment, a zero byte and its name follow.
     Connect = 1,
     /// Completes when the client has room for a call of any size, or after the timeout.
     WaitForCapacity = 2,

@@ -7,9 +7,7 @@ use std::time::Duration;
 
 use fernhollow::{LedgerClient, TransferExport};
 use tokio::sync::watch;
-use vsrlog_client::{
-    ClientError, ClientOptions, Config, Connector, LogClient, LogWriter, Subscription,
-};
+use vsrlog_client::{Client, ClientOptions, Config, LogClient, LogWriter, Subscription};
 use zerocopy::FromBytes;
 
 use crate::message::{Output, PendingCall, Request, complete_call, convert_call};
@@ -130,13 +128,17 @@ fn connect_session(session: SharedSession, request: Request<'_>) -> Result<Pendi
     if settings.max_pending_bytes != 0 {
         options.limits.max_pending_bytes = settings.max_pending_bytes as usize;
     }
-    // This reads files and resolves names.
-    let create_connector = move || -> Result<Connector, ClientError> {
-        let config = Config::load(path)?;
-        let is_operator = settings.flags & ConnectSettings::OPERATOR != 0;
-        Connector::new(&if is_operator { config.to_operator_config() } else { config }, options)
+    let call = async move {
+        let (path, group_name) =
+            path.split_once('\0').map_or((&*path, None), |(path, name)| (path, Some(name)));
+        let (path, is_operator) =
+            (path.to_owned(), settings.flags & ConnectSettings::OPERATOR != 0);
+        let config = tokio::task::spawn_blocking(|| Config::load(path))
+            .await
+            .expect("loading does not panic")?;
+        let config = if is_operator { config.to_operator_config() } else { config };
+        Client::connect_to_target(&config, group_name, options).await
     };
-    let call = async { Connector::create_off_thread(create_connector).await?.connect().await };
     Ok(convert_call(call, move |client| {
         let (log, ledger) = (LogClient::new(client.clone()), LedgerClient::new(client));
         let result = session.set(Arc::new(Session { log, ledger, handles: Mutex::default() }));

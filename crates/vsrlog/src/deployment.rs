@@ -35,10 +35,10 @@ pub fn create_deployment(
     config.check_node_zones()?;
     create_configured_files(config, &directory, |config| {
         let Config { protocol, storage, .. } = config;
-        (protocol.heartbeat_interval_ms, protocol.suspicion_timeout_ms) = (100, 1_500);
+        (protocol.heartbeat_interval_ms, protocol.suspicion_timeout_ms) = (333, 3_000);
         protocol.lag_timeout_ms = 3_000;
         protocol.log_cache_bytes = 4 << 20;
-        (storage.segment_size_mib, storage.spare_segment_count) = (1, 1);
+        (storage.segment_size_mib, storage.spare_segment_count) = (8, 1);
         (storage.checkpoint_interval_mib, storage.log_retention_mib) = (Some(32), 16);
         format_catalog(config)
     })

@@ -27,7 +27,7 @@ final class Session {
     }
 
     static Session connectSession(Path configPath, ClientOptions options) {
-        byte[] path = Codec.encodeText(configPath.toString());
+        byte[] path = Codec.encodeText(options.toTarget(configPath));
         ByteBuffer request = Codec.allocateRequest(Codec.NO_ARGUMENTS, (long) ConnectSettings.BYTES + path.length);
         options.toSettings().writeTo(request, Arguments.BYTES);
         request.put(Arguments.BYTES + ConnectSettings.BYTES, path);

@@ -244,7 +244,7 @@ fn replicas_of_a_dead_node_are_replaced_and_it_rejoins_with_any_disk() {
     let mut deployment = TestDeployment::start(&[0, 1, 2, 0], |config| {
         config.catalog.replacement_timeout_s = 5;
         // A removed replica keeps running for 32 suspicion timeouts.
-        config.protocol.suspicion_timeout_ms = 400;
+        (config.protocol.heartbeat_interval_ms, config.protocol.suspicion_timeout_ms) = (100, 400);
     });
     let load = Load::start(&deployment.client, &deployment.create_groups(5));
     deployment.nodes.remove(&0);

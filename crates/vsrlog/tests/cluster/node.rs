@@ -14,6 +14,7 @@ use vsrlog::{
     CreateError, LogClient, OpNumber, PlainLog, Replica, ReplicaError, ReplicaId, ReplicaLocation,
     ReplicaOptions, Snapshot, StateMachine,
 };
+use vsrlog_storage::{FileDisk, StorageError};
 
 use crate::fixture::{
     RequestCounter, commit_requests, create_client_options, create_directory, get_count, wait_until,
@@ -37,7 +38,7 @@ impl Deployment {
         )
         .unwrap();
         config.storage.checkpoint_interval_mib = Some(1);
-        config.storage.log_retention_mib = 0;
+        (config.storage.segment_size_mib, config.storage.log_retention_mib) = (1, 0);
         let nodes = (0..node_count).map(|id| Node::start(&config, NodeId(id)).unwrap()).collect();
         Self { nodes, config, directory }
     }
@@ -375,4 +376,97 @@ fn bad_groups_are_refused_with_their_cause() {
     nodes[0].shutdown().unwrap();
     replica.wait().unwrap();
     assert!(matches!(start_replica(0, &group), Err(ReplicaError::NodeStopped)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_group_is_locked_without_descriptors_and_has_small_files() {
+    let deployment = Deployment::start(1);
+    let group = deployment.create_group(&ALL_NODES[..1]);
+    let (replicas, directory) =
+        (deployment.start_group(&group, PlainLog::default), &group.replicas[0].data_directory);
+    LogClient::new(connect_client(&group).await).append("record").await.unwrap();
+    wait_until("the group has no descriptor", || {
+        let mut paths = fs::read_dir("/proc/self/fd")
+            .unwrap()
+            .filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
+        !paths.any(|path| path.to_string_lossy().contains(&group.cluster_id.to_string()))
+    })
+    .await;
+    wait_until("the node has a reserve", || {
+        replicas[0].get_status().disk.is_some_and(|disk| disk.reserve_bytes >= 12 << 20)
+    })
+    .await;
+    let sizes =
+        fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len());
+    assert!(sizes.sum::<u64>() < 1 << 20 && !directory.join("reserve").exists());
+    assert!(matches!(FileDisk::open_read_only(directory), Err(StorageError::DirectoryLocked(_))));
+    replicas[0].shutdown_async().await.unwrap();
+    FileDisk::open(directory).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn group_whose_directory_is_replaced_stops_and_does_not_write_to_the_replacement() {
+    let deployment = Deployment::start(1);
+    let group = deployment.create_group(&ALL_NODES[..1]);
+    let (replicas, directory) = (
+        deployment.start_group(&group, RequestCounter::default),
+        &group.replicas[0].data_directory,
+    );
+    let client = connect_client(&group).await;
+    commit_requests(&client, 0, 1).await;
+    fs::rename(directory, directory.with_extension("moved")).unwrap();
+    fs::create_dir(directory).unwrap();
+    let call = client.submit("");
+    let error = replicas[0].wait_async().await.unwrap_err();
+    assert!(error.to_string().contains("while the replica was using it"), "{error}");
+    client.close().await;
+    assert!(call.await.is_err());
+    assert_eq!(fs::read_dir(directory).unwrap().count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn groups_on_a_full_disk_keep_their_records_and_continue_once_it_has_space() {
+    let disk = vsrlog_harness::SmallFileSystem::mount(96).unwrap();
+    let location = ReplicaLocation::new(find_free_address().unwrap(), 0);
+    let config = create_deployment(disk.get_path().join("deployment"), &[location]).unwrap();
+    let nodes = vec![Node::start(&config, NodeId(0)).unwrap()];
+    let deployment = Deployment { nodes, config, directory: create_directory() };
+    let groups = [(); 12].map(|()| deployment.create_group(&ALL_NODES[..1]));
+    let replicas = Vec::from_iter(
+        groups.iter().flat_map(|group| deployment.start_group(group, PlainLog::default)),
+    );
+    let logs = Vec::from_iter(
+        join_all(groups.iter().map(connect_client)).await.into_iter().map(LogClient::new),
+    );
+    let (ballast_path, is_released) =
+        (disk.get_path().join("ballast"), &std::cell::Cell::new(false));
+    fs::write(&ballast_path, vec![1; 56 << 20]).unwrap();
+
+    let create_record = |index: u32| index.to_le_bytes().repeat(4 << 10);
+    let append_records = async |log: &LogClient| {
+        let mut count = 0;
+        while !is_released.get() {
+            log.append(create_record(count)).await.unwrap();
+            count += 1;
+        }
+        count
+    };
+    let release_space = async {
+        wait_until("every group has found the disk full", || {
+            replicas.iter().all(|replica| {
+                replica.get_status().disk.is_some_and(|disk| disk.remaining_bytes == 0)
+            })
+        })
+        .await;
+        is_released.set(true);
+        fs::remove_file(&ballast_path).unwrap();
+    };
+    let (counts, ()) = tokio::join!(join_all(logs.iter().map(append_records)), release_space);
+    for (log, count) in logs.iter().zip(counts) {
+        log.append(create_record(count)).await.unwrap();
+        let mut subscription = log.subscribe(OpNumber(1));
+        for index in 0..=count {
+            assert!(subscription.next_record().await.unwrap().body == create_record(index));
+        }
+    }
 }

@@ -39,6 +39,21 @@ pub struct DeploymentClient {
     router: Router,
 }
 
+impl Client {
+    /// Connects to the cluster `config`, or to the group `group_name` of the deployment `config`. It may block on files.
+    #[doc(hidden)]
+    pub async fn connect_to_target(
+        config: &Config,
+        group_name: Option<&str>,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
+        match group_name {
+            Some(name) => DeploymentClient::new(config, options)?.open_group(name).await,
+            None => Self::connect_with_options(config.clone(), options).await,
+        }
+    }
+}
+
 impl DeploymentClient {
     /// Connects to the catalog with the default options.
     pub async fn connect(config: &Config) -> Result<Self, ClientError> {
