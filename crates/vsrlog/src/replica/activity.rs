@@ -11,16 +11,22 @@ const WINDOW: Duration = Duration::from_secs(1);
 const MIN_BUSY_OP_COUNT: u64 = 32;
 
 /// The timers of quiet groups expire only this often, so that they share wake-ups, and their heartbeats share packets.
-const SLOT_NS: u128 = 10_000_000;
+pub(super) const QUIET_SLOT: Duration = Duration::from_millis(10);
+/// Without requests only ticks are due, so a slot may last this share of their interval.
+const IDLE_SLOTS_PER_TICK: u32 = 8;
 
-/// Returns the first time from `deadline` on at which the timers of quiet groups expire.
-pub(super) fn round_up_to_slot(deadline: Instant) -> Instant {
+/// Returns the first multiple of `slot` from `deadline` on.
+pub(super) fn round_up_to_slot(deadline: Instant, slot: Duration) -> Instant {
     static ORIGIN: OnceLock<Instant> = OnceLock::new();
     let origin = *ORIGIN.get_or_init(Instant::now);
-    origin
-        + Duration::from_nanos(
-            deadline.saturating_duration_since(origin).as_nanos().next_multiple_of(SLOT_NS) as u64,
-        )
+    let offset_ns = deadline.saturating_duration_since(origin).as_nanos();
+    origin + Duration::from_nanos(offset_ns.next_multiple_of(slot.as_nanos()) as u64)
+}
+
+/// Returns the slot of a group whose log does not change. It is a multiple of [`QUIET_SLOT`].
+pub(super) fn compute_idle_slot(heartbeat_interval: Duration) -> Duration {
+    QUIET_SLOT
+        * ((heartbeat_interval / IDLE_SLOTS_PER_TICK).div_duration_f64(QUIET_SLOT) as u32).max(1)
 }
 
 pub(super) struct ActivityMeter {

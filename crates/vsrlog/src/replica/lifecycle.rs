@@ -26,6 +26,8 @@ use crate::stages::StageRecorder;
 
 /// The shortest interval between the polls of a [quiet](super::activity) replica's workers.
 const QUIET_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// Such polls share their wake-ups.
+const QUIET_POLL_SLOT: Duration = Duration::from_millis(100);
 
 pub(super) struct Lifecycle {
     pub(super) replica: ReplicaId,
@@ -177,7 +179,10 @@ impl Lifecycle {
     /// Returns when the next poll is due: after `interval`, or later while the replica is quiet.
     pub(super) fn compute_poll_time(&self, interval: Duration) -> Instant {
         match self.is_quiet() {
-            true => round_up_to_slot(Instant::now() + interval.max(QUIET_POLL_INTERVAL)),
+            true => round_up_to_slot(
+                Instant::now() + interval.max(QUIET_POLL_INTERVAL),
+                QUIET_POLL_SLOT,
+            ),
             false => Instant::now() + interval,
         }
     }

@@ -141,7 +141,9 @@ pub(super) fn start_workers(
         }
     };
     let workers = builder.workers;
-    event_queues.start_protocol(lifecycle, host, workers.create_token());
+    let heartbeat_interval =
+        std::time::Duration::from_millis(config.protocol.heartbeat_interval_ms);
+    event_queues.start_protocol(lifecycle, host, heartbeat_interval, workers.create_token());
 
     let (monitor, monitored_status) = (TaskGroup::new(lifecycle, &threads), Arc::clone(&status));
     // The monitor announces that the directory is free, so this thread must no longer hold it.
