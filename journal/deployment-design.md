@@ -22,7 +22,7 @@ It is built, and [the catalog](catalog.md) describes it.
 
 ## Track B: routing, and the node's limits
 
-It owns `vsrlog-transport`, the clients, `runtime/` and `replica/node.rs`.
+[Routing](group-routing.md) and [the cost of an idle group](idle-groups.md) record what was built of items 1, 2 and 4, and how it differs from this plan.
 
 1. **Node ids.** `Identity::Node(NodeId)` replaces the replica's id in a node's certificate, and in `DialTarget`. `ReplicaTransport::set_members` gives a group its table from replica to node, which
    `send_to_replica` reads. `GroupTable::deliver_messages` must then drop a message whose node is not in that table, because replica ids are reused. A route has 4 bits for the dialer, so an
