@@ -473,7 +473,7 @@ type StatementRow struct {
 type operation uint8
 
 const (
-	// Starts the session. The items are ConnectSettings, followed by the UTF-8 path of the configuration file.
+	// Starts the session. The items are ConnectSettings, followed by the UTF-8 path of the configuration file. For a group of a deployment, a zero byte and its name follow.
 	operationConnect operation = 1
 
 	// Completes when the client has room for a call of any size, or after the timeout.

@@ -218,6 +218,7 @@ enum VsrlogOperation
  {
   /**
    * Starts the session. The items are `ConnectSettings`, followed by the UTF-8 path of the configuration file.
+   * For a group of a deployment, a zero byte and its name follow.
    */
   VsrlogOperation_Connect = 1,
   /**

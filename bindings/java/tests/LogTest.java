@@ -36,9 +36,9 @@ final class LogTest {
         Path configPath = Path.of(System.getenv("DEPLOYMENT_CONFIG"));
         for (String name : List.of("first", "second")) {
             try (LogClient log = LogClient.connect(configPath, OPTIONS.withGroup(name))) {
-                assertEqual(log.findLastPosition().join(), Optional.empty());
+                assertEqual(log.findLastPosition().join().op(), 0L);
                 Position position = log.append(EMPTY).join();
-                assertEqual(log.findLastPosition().join(), Optional.of(position));
+                assertEqual(log.findLastPosition().join(), position);
             }
         }
         assertRefusal(ErrorKind.CONNECT, () -> LogClient.connect(configPath, OPTIONS.withGroup("third")));

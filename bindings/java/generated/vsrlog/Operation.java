@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 
 /** What a call does. Each description names the call's arguments and items, and then its result. */
 enum Operation {
-    /** Starts the session. The items are ConnectSettings, followed by the UTF-8 path of the configuration file. */
+    /** Starts the session. The items are ConnectSettings, followed by the UTF-8 path of the configuration file. For a group of a deployment, a zero byte and its name follow. */
     CONNECT(1),
     /** Completes when the client has room for a call of any size, or after the timeout. */
     WAIT_FOR_CAPACITY(2),
