@@ -1,0 +1,39 @@
+# The cost of an idle group
+
+## Problem
+
+With 1,000 idle plain logs, [a node](node-runtime.md) took 0.8 cores, 6,024 descriptors, 290 MiB of memory and 14 GiB of disk. The goals are 0.4 cores, 1,024 descriptors, 200 KiB and 2 MiB for each.
+
+## Descriptors
+
+| Option | Verdict |
+|---|---|
+| Close a group's files when it is idle | Not built. The peak, when all groups are used, would still be six for each. |
+| The node's lock in place of each directory's | Not built. No tool could then open a stopped group while its node runs. |
+| Open files for each call, and let a mapping hold each lock (**chosen**) | No descriptor remains. A write has about five more system calls. Each call first compares the directory's identity, so a replaced directory is never written. |
+
+## Disk
+
+The reserve of 12 MiB covered the entries in flight, and two segments took 2 MiB. All groups now use the reserve in the node's directory. It holds the sum of their next checkpoints, and 16 margins instead of one.
+If more groups than that have full pipelines when the disk fills, their writes wait for space, and no confirmed write is affected. A segment is as large as the log before it, from 256 KiB to 8 MiB.
+
+## Memory
+
+heaptrack, for each of 100 groups with one record: 512 KiB of mostly untouched open block, 26 KiB of read buffers, and 24 KiB of empty index cache. The block now grows on demand up to 16 KiB, a quiet group frees
+its buffers, and the cache is created by its first use. The largest remaining items are the protocol's state, at 17 KiB, and the blocks of its channels.
+
+## Processor
+
+The profile is flat, with 77% in the event loops and 16% in maintenance, so only fewer steps help. A node detects the failure of another itself, and elections are driven by messages, so slower ticks do not delay them.
+
+| Change | Before | After |
+|---|---|---|
+| Tick, and suspicion timeout | 100 ms, 1.5 s | 333 ms, 3 s |
+| The slot to which idle ticks are rounded | 10 ms | 40 ms |
+| Polls of a quiet group's workers | 2 s | 5 s |
+| Its scrubber's step of up to 256 KiB | 2 s | 32 s |
+
+The price is a pause of 3 s instead of 1.5 s when a single replica stops on a running node.
+
+In a development build on an overloaded machine, the timers alone lowered an idle node with 200 groups from 0.35–0.37 to 0.26–0.30 cores. With 100 groups, all served 439 and 286 ms after a kill with the old timers, and
+251 and 198 ms with the new. With 200 groups a node had 26 descriptors and 239 MiB of disk, of which 132 were the reserve.
