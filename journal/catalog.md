@@ -35,6 +35,15 @@ covers the real groups, and no simulation covers both together. Messages outlive
 | 100 nodes and 1,000 groups, with an added, a lost and a drained node | The nodes of a zone differ by at most one replica, and all by at most three primaries. |
 | Planted bugs (`planted-bugs/catalog-*`) | 12 of 12 are caught. |
 
+## Processes
+
+These runs used a development build on a saturated machine, so they show behavior and no speed.
+
+| Run | Result |
+|---|---|
+| Six nodes and 24 groups, with appends, and creations and deletions of further groups. Two runs had 54 kills, pauses, erasures, restarts of all nodes, and drains of running and dead nodes. | No call failed, and all 3,294 confirmed records were present once and in order. No directory was left over. |
+| 30 nodes and 150 groups | The creations took 13 s, and a drain of 16 replicas 5 s. Each node then had 15 to 17 replicas and 5 or 6 primaries. |
+
 ## The catalog's limit
 
 `cargo run --release -p vsrlog-catalog --example catalog_scaling` has 100 nodes. Each time is the shortest of 20 on a saturated machine, in one run.
@@ -54,11 +63,12 @@ groups on 100 nodes is the limit** for prompt changes. An index by node and a se
 - A group was opened as soon as its directories existed. The first view needs all voters, because an initial directory cannot prove that it is current. When a node died within the next
   0.7 s, the group waited for it forever. Real nodes showed this, and the model had let any majority start. A member now confirms the formation once it is ready, and the model has the rule.
 - An old copy of a node's disk can hold a replica that has moved away and has come back with another id. It would never have started. A node now deletes a directory with a former member's id.
-- A node that could not start a new replica would have been chosen again at once, forever. It now reports the failure for 10 s.
+- A node that could not start a new replica would have been chosen again at once, forever. It now withdraws from the formation or move, and reports the failure for 10 s.
 
 ## What remains
 
 - A creation takes about 1 s, of which 0.7 s is the election's wait after a boot, which derives from the slow timers of groups. It could end once every voter is heard.
+- A move whose running target cannot catch up, as behind a partition, is never cancelled, and delays the other repairs of its group.
 - The catalog balances counts. Heartbeats could carry the load and the size of the largest groups.
 - The catalog has no backup, although the nodes' `groups.json` files together hold what a new one needs.
 - A backup is restored as a cluster of its own, and no cluster can become a group. Both need a formation whose members start from given directories.
