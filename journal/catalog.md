@@ -68,7 +68,7 @@ groups on 100 nodes is the limit** for prompt changes. An index by node and a se
 ## What remains
 
 - A creation takes about 1 s, of which 0.7 s is the election's wait after a boot, which derives from the slow timers of groups. It could end once every voter is heard.
-- A move whose running target cannot catch up, as behind a partition, is never cancelled, and delays the other repairs of its group.
+- A repair or drain whose running target cannot catch up, as behind a partition, is never cancelled, and delays the other repairs of its group. A move for balance yields to them.
 - The catalog balances counts. Heartbeats could carry the load and the size of the largest groups.
 - The catalog has no backup, although the nodes' `groups.json` files together hold what a new one needs.
 - A backup is restored as a cluster of its own, and no cluster can become a group. Both need a formation whose members start from given directories.

@@ -119,10 +119,11 @@ impl Planner<'_> {
             GroupState::Moving(current_move) if !current_move.is_cancelled => {
                 let node = current_move.target.node;
                 let report = catalog.nodes[&node].report.as_ref();
-                // The move must not delay the replacement of another member, which may be waiting for a running target.
+                // A move may take any time, and must not delay a repair unless it is itself one that can advance.
+                let has_priority =
+                    self.is_leaving(current_move.source.node) && catalog.is_running(node);
                 if self.is_leaving(node)
-                    || !catalog.is_running(node)
-                        && members.iter().any(|member| self.is_leaving(member.node))
+                    || !has_priority && members.iter().any(|member| self.is_leaving(member.node))
                     || report.is_some_and(|report| !report.has_disk_space)
                 {
                     self.requests.push(Request::CancelMove { group_id, move_id: current_move.id });

@@ -183,3 +183,24 @@ fn catalog_is_spread_over_zones() {
         assert_eq!(Vec::from_iter(select_catalog_nodes(zones).iter().map(|node| node.0)), expected);
     }
 }
+
+#[test]
+fn move_for_balance_yields_to_the_replacement_of_another_member() {
+    let mut fixture = Fixture::new();
+    fixture.create_active_group("orders");
+    fixture.report_node(3, |_| {});
+    let Ok(GroupLookup::Placed(group)) = fixture.look_up_name("orders") else { panic!() };
+    let (group_id, generation) = (group.route.group_id, group.route.generation);
+    let (source, target, replica) = (NodeId(1), NodeId(3), ReplicaId(3));
+    fixture
+        .submit_request(Request::StartMove { group_id, generation, source, target, replica })
+        .unwrap();
+    for (node, is_draining, expected) in [(2, false, false), (2, true, true), (1, true, false)] {
+        fixture.submit_request(Request::SetDraining { node: NodeId(node), is_draining }).unwrap();
+        let query = Query::PlanChanges { replacement_timeout: Duration::MAX, nonce: 7 };
+        let Answer::Plan(requests) = fixture.catalog.execute_query(query) else { panic!() };
+        let is_cancelled =
+            requests.iter().any(|request| matches!(request, Request::CancelMove { .. }));
+        assert_eq!(is_cancelled, expected, "node {node}: {requests:?}");
+    }
+}
