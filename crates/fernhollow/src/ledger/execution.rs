@@ -256,15 +256,14 @@ impl<'a> TableExecutor<'a> {
         };
         // A posted credit needs no status.
         let (mut rows, mut status_rows) = (RowList::new(), RowList::new());
-        let mut add_rows = |accounts: &TransferAccounts, is_hold: bool| {
+        for index in indexes.clone() {
+            let (accounts, is_hold) =
+                (&batch.accounts[index], batch.items[index].flags & Transfer::PENDING != 0);
             for side in [DEBIT, CREDIT] {
                 let (row, is_limited) = (accounts.rows[side], accounts.are_limited[side]);
                 rows.push_if(row, is_limited);
                 status_rows.push_if(row, is_limited & (is_hold | (side == DEBIT)));
             }
-        };
-        for index in indexes.clone() {
-            add_rows(&batch.accounts[index], batch.items[index].flags & Transfer::PENDING != 0);
         }
         let get_hold_id = |index: usize| match batch.get_optional_fields(index).pending_id {
             0 => batch.items[index].id,
@@ -276,14 +275,20 @@ impl<'a> TableExecutor<'a> {
         let get_key =
             |index: usize| (batch.items[index].ledger, batch.get_optional_fields(index).reference);
         tables.references.prefetch_slots(select_transfers(Transfer::UNIQUE_REFERENCE).map(get_key));
+        let (mut hold_rows, statuses) = (RowList::new(), self.balances.get_statuses(true));
         for index in select_transfers(RELEASE_FLAGS) {
             if let Some(hold) = tables.holds.find_hold(batch.get_optional_fields(index).pending_id)
             {
-                add_rows(&self.get_hold_accounts(&hold), true);
+                hold.rows.into_iter().for_each(|row| hold_rows.push_if(row, true));
             }
         }
+        hold_rows.iter_rows().for_each(|row| statuses.prefetch_presence(row));
+        for row in hold_rows.iter_rows() {
+            rows.push_if(row, statuses.has_status(row));
+            status_rows.push_if(row, statuses.has_status(row));
+        }
         rows.iter_rows().for_each(|row| self.balances.get_limited_totals().prefetch_totals(row));
-        self.balances.get_statuses(true).prefetch_statuses(status_rows.iter_rows());
+        statuses.prefetch_statuses(status_rows.iter_rows());
         // Other cores have the next group, and last read these effects.
         let next_indexes = indexes.end..batch.items.len().min(indexes.end + PREFETCH_GROUP_SIZE);
         prefetch_slice(&self.effects[next_indexes.clone()]);
@@ -326,16 +331,12 @@ impl<'a> TableExecutor<'a> {
         if has_reference && self.tables.references.find_transfer_id(ledger, reference).is_some() {
             return Err(TransferResult::DuplicateReference);
         }
-        let are_restricted = [
-            self.balances.is_restricted(accounts.rows[DEBIT]),
-            self.balances.is_restricted(accounts.rows[CREDIT]),
-        ];
-        if are_restricted != [false; 2] && !transfer.has_flag(Transfer::VOID_PENDING) {
-            let get_flags = |side: usize| match are_restricted[side] {
-                true => self.get_status(&accounts, side).controls.flags,
-                false => 0,
-            };
-            check_controls([DEBIT, CREDIT].map(get_flags))?;
+        // An array of these two would be stored by byte and loaded as a word, which waits for all earlier stores.
+        let is_restricted = |side: usize| self.balances.is_restricted(accounts.rows[side]);
+        if (is_restricted(DEBIT) | is_restricted(CREDIT))
+            && !transfer.has_flag(Transfer::VOID_PENDING)
+        {
+            self.check_restrictions(accounts)?;
         }
         let (amounts, new_hold) = match resolved_hold {
             Some(hold) => plan_release(&transfer, hold),
@@ -355,17 +356,8 @@ impl<'a> TableExecutor<'a> {
         let are_deciding =
             [self.is_deciding(&accounts, DEBIT), self.is_deciding(&accounts, CREDIT)];
         let effect = Effect { amounts, accounts, code, hold_count_change, are_deciding };
-        for side in [DEBIT, CREDIT].into_iter().filter(|&side| are_deciding[side]) {
-            self.balances.get_limited_totals().add_posting(effect.get_posting(side));
-            if effect.changes_status() {
-                self.balances.get_statuses_mut(accounts.are_limited[side]).add_pending(
-                    accounts.rows[side],
-                    side,
-                    effect.get_pending_change(),
-                    hold_count_change,
-                );
-            }
-        }
+        self.change_account(&effect, DEBIT);
+        self.change_account(&effect, CREDIT);
         if has_reference {
             self.tables.references.append_reference(
                 ledger,
@@ -379,6 +371,29 @@ impl<'a> TableExecutor<'a> {
         }
         self.effects[index] = effect;
         Ok(())
+    }
+
+    #[cold]
+    fn check_restrictions(&self, accounts: TransferAccounts) -> Result<(), TransferResult> {
+        let get_flags = |side: usize| match self.balances.is_restricted(accounts.rows[side]) {
+            true => self.get_status(&accounts, side).controls.flags,
+            false => 0,
+        };
+        check_controls([DEBIT, CREDIT].map(get_flags))
+    }
+
+    /// Adds `effect` to its account on `side`, if that is deciding.
+    #[inline(always)]
+    fn change_account(&mut self, effect: &Effect, side: usize) {
+        if !effect.are_deciding[side] {
+            return;
+        }
+        self.balances.get_limited_totals().add_posting(effect.get_posting(side));
+        if effect.changes_status() {
+            let (row, amount) = (effect.accounts.rows[side], effect.get_pending_change());
+            let statuses = self.balances.get_statuses_mut(effect.accounts.are_limited[side]);
+            statuses.add_pending(row, side, amount, effect.hold_count_change);
+        }
     }
 
     /// Returns the hold of the post or void at `index`. A field of zero stands for that of the hold.
@@ -408,6 +423,7 @@ impl<'a> TableExecutor<'a> {
 
     /// Returns how much `side` of an account can take until it exceeds the other side by `margin`, or `None` if
     /// it already does by more.
+    #[inline(always)]
     fn compute_headroom(&self, status: &AccountStatus, side: usize, margin: u64) -> Option<u128> {
         let totals = self.balances.get_limited_totals().get_totals(status.row);
         let totals = [totals.debits, totals.credits];
@@ -452,27 +468,40 @@ impl<'a> TableExecutor<'a> {
         accounts: &TransferAccounts,
         amount: u64,
     ) -> Result<(), TransferResult> {
-        let check_side = |side: usize, failure| {
-            let status = self.get_status(accounts, side);
-            let limited_side = if status.has_credit_limit != 0 { CREDIT } else { DEBIT };
-            let is_permitted = side != limited_side
-                || self.compute_headroom(&status, side, status.controls.overdraft_limit)
-                    >= Some(amount.into())
-                || transfer.has_flag(Transfer::ALLOW_OVERDRAFT)
-                    && self.permissions.permits_overdraft(
-                        self.fields.get_fields(status.row).flags,
-                        status.controls,
-                    );
-            require_that(is_permitted, failure)
-        };
         if accounts.are_limited[DEBIT] {
-            check_side(DEBIT, TransferResult::ExceedsCredits)?;
+            require_that(
+                self.permits_amount(transfer, accounts, DEBIT, amount),
+                TransferResult::ExceedsCredits,
+            )?;
         }
         // An account with a credit limit is restricted.
         if self.balances.is_restricted(accounts.rows[CREDIT]) && accounts.are_limited[CREDIT] {
-            check_side(CREDIT, TransferResult::ExceedsDebits)?;
+            require_that(
+                self.permits_amount(transfer, accounts, CREDIT, amount),
+                TransferResult::ExceedsDebits,
+            )?;
         }
         Ok(())
+    }
+
+    /// Returns whether the limited account on `side` can take `amount`.
+    #[inline(always)]
+    fn permits_amount(
+        &self,
+        transfer: &Transfer,
+        accounts: &TransferAccounts,
+        side: usize,
+        amount: u64,
+    ) -> bool {
+        let status = self.get_status(accounts, side);
+        let limited_side = if status.has_credit_limit != 0 { CREDIT } else { DEBIT };
+        side != limited_side
+            || self.compute_headroom(&status, side, status.controls.overdraft_limit)
+                >= Some(amount.into())
+            || transfer.has_flag(Transfer::ALLOW_OVERDRAFT)
+                && self
+                    .permissions
+                    .permits_overdraft(self.fields.get_fields(status.row).flags, status.controls)
     }
 
     #[inline(always)]

@@ -6,6 +6,8 @@ use hashbrown::HashTable;
 use super::prefetch;
 
 const BURST_SIZE: usize = 64;
+/// The control bytes that `hashbrown` compares at once.
+const GROUP_WIDTH: usize = 16;
 
 /// Computes up to [`BURST_SIZE`] of `items` at a time, and passes them to `visit_burst`.
 #[inline(always)]
@@ -37,8 +39,13 @@ pub(crate) fn prefetch_values<T>(addresses: impl Iterator<Item = *const T>) {
 pub(crate) fn prefetch_buckets<'a, T: 'a>(searches: impl Iterator<Item = (&'a HashTable<T>, u64)>) {
     let buckets = searches.map(|(table, hash)| (table, hash as usize & (table.num_buckets() - 1)));
     visit_bursts(buckets, |buckets| {
-        let occupied = buckets.iter().filter(|(table, index)| table.get_bucket(*index).is_some());
-        std::hint::black_box(occupied.count());
+        // A search loads a group of control bytes, which can span two cache lines.
+        let count_occupied = |&(table, index): &(&HashTable<T>, usize)| {
+            let last_index = (index + GROUP_WIDTH - 1).min(table.num_buckets() - 1);
+            usize::from(table.get_bucket(index).is_some())
+                + usize::from(table.get_bucket(last_index).is_some())
+        };
+        std::hint::black_box(buckets.iter().map(count_occupied).sum::<usize>());
         // Only an occupied bucket has an address. Those of later buckets are lower.
         prefetch_values(buckets.iter().filter_map(|&(table, index)| {
             let other_index =

@@ -123,6 +123,12 @@ impl StatusTable {
         self.find_entry(row).map_or(AccountStatus::new(row), |entry| entry.0)
     }
 
+    /// Starts loading what [`Self::has_status`] reads.
+    #[inline(always)]
+    pub(in crate::ledger) fn prefetch_presence(&self, row: AccountRow) {
+        prefetch(self.presence.as_ptr().wrapping_add(row as usize / 64));
+    }
+
     /// Starts loading the statuses of `rows`, which need not exist.
     #[inline]
     pub(in crate::ledger) fn prefetch_statuses(
@@ -133,7 +139,7 @@ impl StatusTable {
             return;
         }
         for row in rows.clone() {
-            prefetch(self.presence.as_ptr().wrapping_add(row as usize / 64));
+            self.prefetch_presence(row);
             prefetch(self.lists.as_ptr().wrapping_add(row as usize / 64));
         }
         prefetch_values(rows.filter(|&row| (row as usize / 64) < self.lists.len()).map(|row| {
@@ -159,6 +165,7 @@ impl StatusTable {
     }
 
     /// Changes the pending total on `side` of the account at `row`, and the number of its holds.
+    #[inline]
     pub(in crate::ledger) fn add_pending(
         &mut self,
         row: AccountRow,

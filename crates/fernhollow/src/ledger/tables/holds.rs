@@ -175,6 +175,7 @@ impl HoldTable {
 
     /// Replaces the hold with `hold.id`, and returns the previous one. Either may be a tombstone.
     /// The deadlines change only in [`HoldTable::update_deadlines`], for which no reply needs to wait.
+    #[inline(always)]
     pub(in crate::ledger) fn set_hold(&mut self, hold: OpenHold) -> OpenHold {
         self.replace_entry(hold, |changes, previous| changes.record_change(previous, hold))
     }
@@ -209,6 +210,7 @@ impl HoldTable {
         self.update_deadlines();
     }
 
+    #[inline(always)]
     fn replace_entry(
         &mut self,
         hold: OpenHold,
