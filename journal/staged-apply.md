@@ -74,6 +74,12 @@ The whole apply thread took 136 ns before and 96 after for the late ids.
 Beside the stages, the holds of one deadline share a list instead of each having an entry in a B-tree, groups of 128 transfers are prefetched instead of 64, and a posted credit
 loads no status. These were not timed separately.
 
+A profile then had a third of the decision on one instruction, which loaded two bytes as a word just after they were stored, and so waited for all earlier stores. A search of a table
+also missed the second cache line of its control bytes, and a post the status bits of its accounts. Without these three stalls, the apply thread took 431 ns instead of 480, side by side on an overloaded machine.
+A batch without computed amounts now also skips the pass that looks for them, which was not timed.
+
+A run of three replicas at 4,000,000/s with holds and references has no result, because the benchmark's timeout ended it. The final build has no run on a dedicated machine.
+
 ## What did not help
 
 | Attempt | Result |
