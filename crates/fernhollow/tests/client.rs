@@ -4,7 +4,6 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fernhollow::TransferResult::*;
-use fernhollow::wire::Operation::PrefetchTransfers;
 use fernhollow::{
     Account, AccountControls, AccountUpdate, BatchReply, ExportedTransfer, Ledger, LedgerClient,
     LedgerError, LedgerLimits, MAX_BATCH_SIZE, StatementQuery, Transfer, TransferExport,
@@ -153,7 +152,7 @@ async fn open_chains_and_encoded_batches_are_sent_alone_and_in_order() {
 }
 
 #[tokio::test]
-async fn scattered_old_ids_are_prefetched_in_steps_before_later_writes_only_if_they_are_on_disk() {
+async fn batch_of_scattered_old_ids_executes_before_later_writes() {
     let create_ledger = || Ledger::new().unwrap().with_id_cache_size(100);
     let mut cluster = TestCluster::create(3, create_ledger).unwrap();
     cluster.get_config_mut().protocol.checkpoint_interval_bytes = 1;
@@ -163,19 +162,6 @@ async fn scattered_old_ids_are_prefetched_in_steps_before_later_writes_only_if_t
     client.create_accounts(&[build_account(1, 0), build_account(2, 0), limited]).await.unwrap();
     let build_deposits = || -> Vec<_> {
         (0..640).map(|index| build_old_transfer(HOUR_MS + index * 60_000, [1, 3])).collect()
-    };
-    let count_prefetches = async || {
-        let log_client = client.get_log_client();
-        let last_op = client.get_summary().await.unwrap().time.write_op;
-        let (mut subscription, mut count) = (log_client.subscribe(OpNumber(1)), 0);
-        loop {
-            for entry in subscription.next_batch().await.unwrap().iter() {
-                count += usize::from(entry.body.get(1) == Some(&(PrefetchTransfers as u8)));
-                if entry.position.op.0 >= last_op {
-                    return count;
-                }
-            }
-        }
     };
     let deposits = build_deposits();
     let reply = client.create_transfers(&deposits).await.unwrap();
@@ -189,13 +175,11 @@ async fn scattered_old_ids_are_prefetched_in_steps_before_later_writes_only_if_t
         }
     }
     assert_eq!(client.create_transfers(&build_deposits()[..200]).await.unwrap().results, [Ok; 200]);
-    assert_eq!(count_prefetches().await, 0);
 
     let mixed_call = client.create_transfers(&[&deposits[..], &build_deposits()[..10]].concat());
     let withdrawal = client.create_transfers(&[build_transfer([3, 2], 850)]).await.unwrap();
     assert_eq!(withdrawal.results, [Ok]);
     assert_eq!(mixed_call.await.unwrap().results, [&[Exists; 640][..], &[Ok; 10]].concat());
-    assert_eq!(count_prefetches().await, 10);
 
     let ids: Vec<_> = deposits.iter().map(|transfer| transfer.id).collect();
     assert_eq!(reply.results, [Ok; 640]);

@@ -21,7 +21,6 @@ mod polls;
 mod queries;
 mod random;
 mod requests;
-mod reservations;
 mod router;
 mod silence;
 #[cfg(test)]
@@ -42,7 +41,6 @@ pub use self::polls::{PollKind, PollRequest, PollResponder, PollStatus};
 use self::queries::{QueryKind, QueryQueue};
 pub use self::random::RandomSource;
 use self::requests::RequestPipeline;
-use self::reservations::Reservations;
 pub use self::topology::Topology;
 use vsrlog_format::entry::{Body, MAX_PAYLOAD_SIZE};
 use vsrlog_format::message::{
@@ -151,7 +149,6 @@ pub enum ClientAction {
 pub struct Client {
     context: Context,
     requests: RequestPipeline,
-    reservations: Reservations,
     /// One queue for each replica id that has been a target, so that an unreachable target delays no other.
     /// The last [`SHARED_QUEUE_COUNT`] are for [`ReadTarget::Any`].
     queries: Vec<QueryQueue>,
@@ -183,7 +180,6 @@ impl Client {
             recommendation: (View(0), context.router.get_recommended_replicas()),
             context,
             requests: RequestPipeline::default(),
-            reservations: Reservations::default(),
             queries: vec![QueryQueue::new(ReadTarget::Any); SHARED_QUEUE_COUNT],
             next_call_id,
             next_expiry_scan: None,
@@ -208,19 +204,6 @@ impl Client {
     /// the deletion is sent in a new session.
     pub fn set_deletion_filter(&mut self, is_deletion: fn(&[u8]) -> bool) {
         self.context.is_deletion = is_deletion;
-    }
-
-    /// Starts a call that only counts `request` against `max_pending_bytes`, until it fails or is cancelled.
-    pub fn reserve_capacity(
-        &mut self,
-        now: Instant,
-        request: Body,
-        deadline: Instant,
-    ) -> Result<CallId, CallError> {
-        let call = self.accept_call(now, Budget::OtherCalls, request, deadline)?;
-        let id = call.id;
-        self.reservations.push_call(call);
-        Ok(id)
     }
 
     /// Starts a linearizable read. It is not ordered after requests that are still incomplete.
@@ -314,7 +297,6 @@ impl Client {
         self.context.now = now;
         self.take_poll_responder(id);
         self.requests.cancel_call(&mut self.context, id);
-        self.reservations.cancel_call(&mut self.context, id);
         for queue in &mut self.queries {
             queue.cancel_call(&mut self.context, id);
         }
@@ -327,7 +309,6 @@ impl Client {
         self.is_closed = true;
         self.next_expiry_scan = None;
         self.requests.close(&mut self.context);
-        self.reservations.close_calls(&mut self.context);
         for queue in &mut self.queries {
             queue.close(&mut self.context);
         }
@@ -681,10 +662,9 @@ impl Client {
     /// spaced in proportion to their cost, which delays a timeout by 0.1 ms per 1,000 calls.
     fn expire_calls(&mut self) {
         let context = &mut self.context;
-        let other_deadlines =
-            [self.requests.expire_calls(context), self.reservations.expire_calls(context)];
+        let request_deadline = self.requests.expire_calls(context);
         let query_deadlines = self.queries.iter_mut().map(|queue| queue.expire_calls(context));
-        let deadline = query_deadlines.chain(other_deadlines).flatten().min();
+        let deadline = query_deadlines.chain([request_deadline]).flatten().min();
         let earliest_scan = context.now + Duration::from_nanos(100 * context.pending_count as u64);
         self.next_expiry_scan = deadline.map(|deadline| deadline.max(earliest_scan));
     }

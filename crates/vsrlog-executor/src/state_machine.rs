@@ -496,7 +496,8 @@ pub trait StateMachine {
     ///
     /// Every replica runs such a job before the primary orders a [selected](StateMachine::get_request_selector)
     /// `request`, so no other request waits for the read. Requests are applied and checkpoints are finished
-    /// while the job runs. It may run late or never, and ignores its errors: the later calls read what it has not loaded.
+    /// while the job runs, and this call is then repeated. The job may run late or never, and ignores its errors: the later
+    /// calls read what it has not loaded.
     fn defer_prefetch(
         &mut self,
         context: &ApplyContext,

@@ -246,6 +246,7 @@ fn create_samples() -> Vec<Message> {
         Payload::ForwardingFence(ForwardingFence { token: 1, op }),
         Payload::FenceCommitted(ForwardingFence { token: 1, op }),
         Payload::RequestTimeMark(RequestTimeMark { timestamp: Timestamp(1) }),
+        Payload::ForwardedHold(ForwardedHold { token: 1 }),
         Payload::ForwardedRejection(ForwardedRejection { token: 1, reason: RejectionReason::Lost }),
         Payload::ForwardedRegistration(ForwardedRegistration { token: 1, registered }),
         Payload::Commit(Commit { op }),

@@ -25,7 +25,6 @@ use crate::driver::{CheckpointCost, LedgerDriver, RequestCost};
 const HISTORY_SPAN_MS: u64 = 20 * 3_600_000;
 const MAX_ID_DELAY_MS: u64 = 30_000;
 const BATCH_SIZE: u64 = MAX_BATCH_SIZE as u64;
-const PREFETCH_SIZE: usize = 64;
 const MIB: f64 = 1_048_576.0;
 
 #[derive(Parser)]
@@ -69,8 +68,6 @@ enum Workload {
     OldRetries,
     /// Repeats random transfers of the loaded history.
     ScatteredRetries,
-    /// The same, after the `prefetch_transfers` requests that the client sends. Each request is timed.
-    PrefetchedRetries,
     /// New ids with random times in the last 20 hours.
     ScatteredNewIds,
     /// New ids with random times in the last 30 s.
@@ -180,7 +177,7 @@ impl Benchmark {
                 Workload::OldRetries => {
                     return self.generate_history_transfer(first_index + offset);
                 }
-                Workload::ScatteredRetries | Workload::PrefetchedRetries => {
+                Workload::ScatteredRetries => {
                     let index = self.random.random_range(0..ids);
                     return self.generate_history_transfer(index);
                 }
@@ -214,7 +211,6 @@ impl Benchmark {
             Workload::RecentRetries
                 | Workload::OldRetries
                 | Workload::ScatteredRetries
-                | Workload::PrefetchedRetries
         );
         let (start, mut request_costs) = (Instant::now(), Vec::new());
         for batch_index in 0..batch_count {
@@ -227,13 +223,6 @@ impl Benchmark {
                 Some(transfers) => transfers.clone(),
                 None => self.generate_batch(workload, batch_size, first_ms),
             };
-            if workload == Workload::PrefetchedRetries {
-                for part in transfers.chunks(PREFETCH_SIZE) {
-                    let ids: Vec<_> = part.iter().map(|transfer| transfer.id).collect();
-                    let request = encode_request(Operation::PrefetchTransfers, &ids);
-                    request_costs.push(self.driver.apply_request(&request)?.1);
-                }
-            }
             request_costs.push(self.apply_transfers(&transfers, is_retry)?);
         }
         self.print_results(name, batch_size, request_costs)
@@ -349,7 +338,6 @@ fn main() -> anyhow::Result<()> {
         ("old retry", Workload::OldRetries, 1, batch_count),
         ("old retries", Workload::OldRetries, BATCH_SIZE, batch_count.div_ceil(5)),
         ("scattered retries", Workload::ScatteredRetries, BATCH_SIZE, batch_count.div_ceil(50)),
-        ("prefetched retries", Workload::PrefetchedRetries, BATCH_SIZE, batch_count.div_ceil(50)),
         ("scattered new ids", Workload::ScatteredNewIds, BATCH_SIZE, batch_count.div_ceil(50)),
         ("late ids", Workload::LateIds, BATCH_SIZE, batch_count),
         ("one millisecond", Workload::OneMillisecond, BATCH_SIZE, batch_count.div_ceil(2)),

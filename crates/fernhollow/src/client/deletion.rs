@@ -205,7 +205,7 @@ impl LedgerClient {
     async fn submit_barrier(&self) -> Result<(OpNumber, LedgerTime), LedgerError> {
         let request = DeletionRequest { requested_timestamp_ns: u64::MAX, ..Default::default() };
         let request = encode_request(Operation::DeleteHistory, &[request]);
-        let write = self.writer.submit_request(request.into(), Vec::new());
+        let write = self.writer.submit_request(request.into());
         let mut result = write.receive_reply(0).await;
         if let Err(ClientError::Call(CallError::Timeout { execution, .. })) = &mut result {
             *execution = Execution::NotExecuted;

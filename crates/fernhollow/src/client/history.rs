@@ -347,7 +347,7 @@ impl LedgerClient {
         request: Vec<u8>,
         item_count: usize,
     ) -> Result<Vec<T>, LedgerError> {
-        let reply = self.writer.submit_request(request.into(), Vec::new()).receive_reply(0).await?;
+        let reply = self.writer.submit_request(request.into()).receive_reply(0).await?;
         match decode_reply(&reply.body, item_count, Some) {
             Ok((_, items)) => Ok(items),
             Err(ReplyError::Refused(Refusal::OperatorRequired)) => {

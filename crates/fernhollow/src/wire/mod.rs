@@ -287,7 +287,8 @@ pub enum Write<'a> {
     /// Executes transfers.
     CreateTransfers(PackedTransfers<'a>),
     /// Loads the records of transfer ids into memory.
-    PrefetchTransfers(&'a [Unalign<u128>]),
+    /// Only clients of earlier releases send it. It loads nothing.
+    PrefetchTransfers,
     /// Deletes or completes history.
     History(HistoryWrite),
     /// Replaces the controls of accounts.
@@ -355,7 +356,7 @@ impl<'a> Write<'a> {
             let write = decode_single_item(&header, items).map(HistoryWrite::StoreLastDeleted);
             write.map(Self::History)
         } else if header.operation == Operation::PrefetchTransfers as u8 {
-            decode_batch(&header, items).map(Self::PrefetchTransfers)
+            decode_batch::<u128>(&header, items).map(|_| Self::PrefetchTransfers)
         } else if is_current && header.operation == Operation::UpdateAccounts as u8 {
             decode_batch(&header, items).map(Self::UpdateAccounts)
         } else if is_current && header.operation == Operation::SetTableLimits as u8 {

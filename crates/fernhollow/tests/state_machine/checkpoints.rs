@@ -371,8 +371,9 @@ fn prefetched_ids_cost_no_read_and_keep_their_answers() {
     let [old, new, unused] = [3, 2, 1].map(|suffix| build_transfer(START_MS, suffix));
     ledger.create_transfer(old);
     ledger.take_checkpoint();
-    ledger
-        .apply_request(&encode_request(Operation::PrefetchTransfers, &[old.id, new.id, unused.id]));
+    for batch in [&[old, new][..], &[old, new, unused]] {
+        ledger.defer_prefetch(batch).unwrap()();
+    }
     assert!(ledger.store.take_counters().read_call_count > 0);
     assert_eq!(ledger.create_transfers(&[old, new]), [Exists, Ok]);
     assert_eq!(ledger.store.take_counters().read_call_count, 0);

@@ -127,7 +127,7 @@ fn prefetched_id_executes_once_although_the_filter_grows_before_its_request() {
     let rng = &mut SmallRng::seed_from_u64(3);
     let (mut ledger, transfers) = fill_beyond_the_filter(rng);
     let late = build_transfer(get_id_time_ms(transfers[0].id), 0);
-    ledger.apply_request(&encode_request(Operation::PrefetchTransfers, &[late.id]));
+    ledger.defer_prefetch(&[late]).unwrap()();
     assert!(is_neighbor_read(&mut ledger, rng, &transfers[0]));
     ledger.take_checkpoint();
     assert_eq!(count_reads_of_new(&mut ledger, &[late]), 0);
@@ -171,11 +171,8 @@ fn ids_from_before_a_reset_of_log_time_are_found_when_their_time_returns() {
     assert!(!is_neighbor_read(&mut ledger, rng, &transfers[0]));
 }
 
-/// Known issue: the apply thread reads the records of a whole batch before it applies any other request.
-/// Only `LedgerClient::create_transfers` divides those reads, into steps of 64 slices of id time.
 #[test]
-#[should_panic(expected = "one request delays all others")]
-fn batch_of_scattered_old_ids_reads_no_more_than_one_prefetch_step() {
+fn batch_of_scattered_old_ids_reads_nothing_after_its_job() {
     let mut ledger = TestLedger::new().with_id_cache_size(0);
     let mut scattered_transfers = Vec::new();
     for _ in 0..256 {
@@ -185,17 +182,13 @@ fn batch_of_scattered_old_ids_reads_no_more_than_one_prefetch_step() {
         scattered_transfers.push(batch[0]);
     }
     ledger.take_checkpoint();
-    let [step_size, batch_size] = [64, 256].map(|count| {
-        ledger.restore_checkpoint();
-        ledger.store.take_counters();
-        assert_all_exist(&mut ledger, &scattered_transfers[..count]);
-        ledger.store.take_counters().read_bytes
-    });
-    assert!(step_size > 0);
-    assert!(
-        batch_size < 2 * step_size,
-        "one request delays all others by {batch_size} bytes of reads"
-    );
+    ledger.restore_checkpoint();
+    ledger.defer_prefetch(&scattered_transfers).unwrap()();
+    assert!(ledger.store.take_counters().read_bytes > 0);
+
+    assert_all_exist(&mut ledger, &scattered_transfers);
+
+    assert_eq!(ledger.store.take_counters().read_bytes, 0);
 }
 
 /// The buffers of one call exist together, so its ranges bound the memory of a lookup.

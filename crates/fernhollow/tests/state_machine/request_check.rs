@@ -17,7 +17,7 @@ impl TestLedger {
         result.is_err()
     }
 
-    fn defer_prefetch(&mut self, transfers: &[Transfer]) -> Option<PrefetchJob> {
+    pub(crate) fn defer_prefetch(&mut self, transfers: &[Transfer]) -> Option<PrefetchJob> {
         let (context, request) = (self.create_context(), encode_transfers(transfers));
         self.ledger.defer_prefetch(&context, &request, &self.checkpoint)
     }
@@ -49,11 +49,37 @@ fn only_the_job_of_a_repeated_batch_reads_the_store() {
         assert!(ledger.store.take_counters().read_call_count > 0);
 
         assert!(ledger.defer_prefetch(&transfers).is_none());
-        assert!(!is_primary || !ledger.check_reads_stored_data(transfers[0]));
+        let (context, request) = (ledger.create_context(), encode_transfers(&transfers));
+        if is_primary {
+            ledger.ledger.check_request_data(&context, &request, &ledger.checkpoint).unwrap();
+        }
         assert_eq!(ledger.create_transfers(&transfers), [Exists; 8_000]);
         assert_eq!(ledger.store.take_counters().read_call_count, 0);
         ledger.restore_checkpoint();
     }
+}
+
+#[test]
+fn loaded_records_outlast_other_requests_checkpoints_and_the_cache() {
+    let mut ledger = TestLedger::new().with_id_cache_size(4_000);
+    let transfers: Vec<_> = (0..16_000).map(|suffix| build_transfer(START_MS, suffix)).collect();
+    transfers.chunks(8_000).for_each(|batch| _ = ledger.create_transfers(batch));
+    ledger.take_checkpoint();
+    // They overlap, end with cached records, and the last one is submitted twice.
+    let mut batches: Vec<_> = (0..10).map(|index| &transfers[7_000 + 100 * index..][..8_000]).collect();
+    batches.push(batches[9]);
+    let jobs: Vec<_> = batches.iter().map(|batch| ledger.defer_prefetch(batch).unwrap()).collect();
+    jobs.into_iter().for_each(|job| job());
+
+    let later: Vec<_> = (0..8_000).map(|suffix| build_transfer(START_MS + 1, suffix)).collect();
+    ledger.create_transfers(&later);
+    ledger.take_checkpoint();
+
+    ledger.store.take_counters();
+    for batch in batches {
+        assert_eq!(ledger.create_transfers(batch), [Exists; 8_000]);
+    }
+    assert_eq!(ledger.store.take_counters().read_call_count, 0);
 }
 
 #[test]

@@ -190,17 +190,6 @@ impl Client {
         let _ = driver.runtime.limit_time(self.timeout, wait_for_completions).await;
     }
 
-    /// Counts `request`, which the caller submits later, against `max_pending_bytes`. The returned call
-    /// sends nothing, and ends as not executed at the timeout or when the client is closed.
-    #[doc(hidden)]
-    pub fn reserve_capacity(&self, request: Bytes) -> Result<Call, ClientError> {
-        let call = self.start_call(CallKind::Reservation, request);
-        match &call.state {
-            CallState::Refused(error) => Err(error.clone()),
-            _ => Ok(call),
-        }
-    }
-
     /// Runs [`StateMachine::read`](vsrlog_executor::state_machine::StateMachine::read) on a near replica, or on another one
     /// if that does not answer. The result reflects every request that completed, in any
     /// client, before this call.

@@ -149,6 +149,9 @@ impl Replica {
     /// Handles a report of the executor.
     pub fn handle_executor_event(&mut self, event: ExecutorEvent) {
         self.actions.request_step();
+        if matches!(event, ExecutorEvent::CheckpointAdopted { .. }) {
+            self.prefetch_jobs.record_adopted_checkpoint();
+        }
         match event {
             ExecutorEvent::SessionsLoaded { view, version, sessions } => {
                 let now = self.get_now();

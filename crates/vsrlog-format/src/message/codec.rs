@@ -289,6 +289,7 @@ define_commands! {
         ForwardedRegistration = 54,
         Commit = 55,
         PrefetchResult = 59,
+        ForwardedHold = 63,
         RequestTimeMark = 49,
         Register = 64,
         CloseSession = 66,

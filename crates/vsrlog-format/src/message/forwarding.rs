@@ -43,6 +43,14 @@ define_wire_struct! {
 }
 
 define_wire_struct! {
+    /// Says that a forwarded submission waits at the primary for stored data, while other sessions overtake it.
+    ForwardedHold {
+        /// The submission.
+        token: u64,
+    }
+}
+
+define_wire_struct! {
     /// Says that a forwarded registration has committed.
     ForwardedRegistration {
         /// The submission.

@@ -94,6 +94,7 @@ pub enum Payload {
     RequestTimeMark(RequestTimeMark),
     ForwardedRejection(ForwardedRejection),
     ForwardedRegistration(ForwardedRegistration),
+    ForwardedHold(ForwardedHold),
     ValidationQuery(ValidationQuery, Body),
     ValidationResult(ValidationResult, Body),
     PrefetchQuery(PrefetchQuery, Body),
@@ -196,6 +197,7 @@ impl Payload {
             | Self::RequestTimeMark(_)
             | Self::ForwardedRejection(_)
             | Self::ForwardedRegistration(_)
+            | Self::ForwardedHold(_)
             | Self::ValidationResult(..)
             | Self::PrefetchResult(_)
             | Self::DoViewChange(..)

@@ -7,7 +7,7 @@ use vsrlog_client_core::CallError;
 use vsrlog_format::message::{Payload, RejectionReason, ViewChangeReason};
 use vsrlog_format::types::{ReplicaId, View};
 use vsrlog_sim::{A, B, C, CallId, CallOptions, ClientId, Cluster, ClusterOptions};
-use vsrlog_sim::{HistoryOptions, LinkState, Stage};
+use vsrlog_sim::{ClientLocation, HistoryOptions, LinkState, Stage};
 use vsrlog_storage::format_history_file_name;
 
 use crate::history::{replace_replica, start_with_history};
@@ -121,13 +121,56 @@ fn request_waits_for_the_prefetch_of_a_backup_only_until_a_timeout() {
 }
 
 #[test]
-fn request_is_ordered_although_every_prefetch_hangs() {
-    let (mut cluster, [client, _]) = start_with_two_clients();
+fn slow_prefetches_delay_only_their_session_and_cause_no_handover() {
+    let (mut cluster, [client, other_client]) = start_with_two_clients();
     [A, B, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Read));
+
+    let call = submit_checked_request(&mut cluster, client);
+    for _ in 0..5 {
+        cluster.run_for(Duration::from_secs(1));
+        cluster.commit_request(other_client);
+    }
+
+    assert_eq!(cluster.find_executed_op(call), None, "an executor has read the data itself");
+    [A, B, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Read));
+    cluster.wait_for_reply(call);
+    assert_eq!(cluster.count_started_views(), 1);
+}
+
+#[test]
+fn primary_hands_over_if_only_its_prefetch_hangs() {
+    let (mut cluster, [client, _]) = start_with_two_clients();
+    cluster.run_for_timeouts(64);
+    cluster.stall_stage(A, Stage::Read);
 
     let call = submit_checked_request(&mut cluster, client);
 
     cluster.wait_for_reply(call);
+    assert_eq!(cluster.count_started_views(), 2);
+}
+
+#[test]
+fn held_requests_take_neither_the_credit_nor_the_window_of_their_entry_point() {
+    let (mut cluster, _) = start_with_two_clients();
+    let clients = [(); 9].map(|()| cluster.add_client_at(ClientLocation::At(B)));
+    clients.iter().for_each(|&client| _ = cluster.commit_request(client));
+    [A, B, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Read));
+    let request_size = cluster.get_options().protocol.max_range_bytes / 2;
+    let options = CallOptions { request_size, timeout: CALL_TIMEOUT, ..Default::default() };
+    let checked_options = CallOptions { checks_history: true, ..options };
+    let calls = Vec::from_iter(
+        clients[1..].iter().map(|&client| cluster.submit_request_with(client, checked_options)),
+    );
+
+    for _ in 0..10 {
+        cluster.run_for(Duration::from_millis(100));
+        let call = cluster.submit_request_with(clients[0], options);
+        let is_answered = |cluster: &Cluster| cluster.get_result(call).is_some();
+        assert!(cluster.run_until(Duration::from_millis(50), is_answered), "{cluster}");
+    }
+
+    [A, B, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Read));
+    calls.into_iter().for_each(|call| _ = cluster.wait_for_reply(call));
     assert_eq!(cluster.count_started_views(), 1);
 }
 

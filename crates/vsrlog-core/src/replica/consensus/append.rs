@@ -113,6 +113,9 @@ impl Replica {
                     }
                     waiter.inspect(|&entry_point| batch.entry_points.insert(entry_point));
                 }
+                AdmittedItem::Held(entry_point, hold) => {
+                    self.send_response(entry_point, Payload::ForwardedHold(hold));
+                }
                 AdmittedItem::Rejected(entry_point, rejection) => {
                     self.send_response(entry_point, Payload::ForwardedRejection(rejection));
                     batch.entry_points.insert(entry_point);

@@ -24,7 +24,7 @@ use vsrlog_format::entry::{
 };
 use vsrlog_format::memory::LimitPolicy;
 use vsrlog_format::message::{
-    BundleReader, Forwarded, ForwardedRegistration, ForwardedRejection, ForwardedRequest,
+    BundleReader, Forwarded, ForwardedHold, ForwardedRegistration, ForwardedRejection, ForwardedRequest,
     ForwardingFence, Payload, Submission, ValidationQuery, ValidationResult,
 };
 use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
@@ -57,13 +57,14 @@ const MAX_HELD_COUNT: usize = 1 << 15;
 
 #[derive(Clone, Debug)]
 enum QueueItem {
-    Submission(Forwarded),
+    /// The flag says that its entry point has a [`ForwardedHold`] for it. It then counts against no window.
+    Submission(Forwarded, bool),
     Fence { token: u64 },
 }
 
 impl QueueItem {
     fn find_session(&self) -> Option<SessionId> {
-        let Self::Submission(Forwarded { submission, .. }) = self else { return None };
+        let Self::Submission(Forwarded { submission, .. }, _) = self else { return None };
         Some(match submission {
             Submission::Request(request, _) => request.session,
             Submission::Close(close) => close.session,
@@ -73,7 +74,7 @@ impl QueueItem {
 
     /// Returns the body of a request that is the next one of its session. No other gets an entry.
     fn find_next_body(&self, sessions: &mut Sessions) -> Option<&Body> {
-        let Self::Submission(Forwarded { identity, submission, .. }) = self else { return None };
+        let Self::Submission(Forwarded { identity, submission, .. }, _) = self else { return None };
         let Submission::Request(request, body) = submission else { return None };
         let session = sessions.find_owned(request.session, *identity)?;
         (request.number == session.last_request + 1).then_some(body)
@@ -81,7 +82,7 @@ impl QueueItem {
 
     fn find_body(&self) -> Option<&Body> {
         match self {
-            Self::Submission(Forwarded { submission: Submission::Request(_, body), .. }) => {
+            Self::Submission(Forwarded { submission: Submission::Request(_, body), .. }, _) => {
                 Some(body)
             }
             _ => None,
@@ -94,6 +95,8 @@ impl QueueItem {
 struct HeldItems {
     items: Vec<(ReplicaId, QueueItem)>,
     sessions: BTreeSet<SessionId>,
+    /// Those of `sessions` that wait for a job.
+    prefetching_sessions: BTreeSet<SessionId>,
     /// The index of the first item that needs a `Validate` command. The earlier ones wait for a job.
     first_unchecked_index: Option<usize>,
 }
@@ -106,8 +109,37 @@ impl HeldItems {
                 || item.find_session().is_some_and(|id| self.sessions.contains(&id)))
     }
 
+    /// Adds `item`. If it begins to wait for a job, returns the notification for `entry_point` and its size.
+    fn hold_item(
+        &mut self,
+        entry_point: ReplicaId,
+        mut item: QueueItem,
+        verdict: Verdict,
+    ) -> Option<(ForwardedHold, usize)> {
+        let mut notification = None;
+        if verdict == Verdict::NeedsRead {
+            self.first_unchecked_index.get_or_insert(self.items.len());
+        } else if verdict == Verdict::AwaitsPrefetch {
+            self.prefetching_sessions.extend(item.find_session());
+            if let QueueItem::Submission(Forwarded { token, submission, .. }, is_reported) = &mut item
+                && !std::mem::replace(is_reported, true)
+            {
+                notification = Some((ForwardedHold { token: *token }, submission.get_size()));
+            }
+        }
+        self.sessions.extend(item.find_session());
+        self.items.push((entry_point, item));
+        notification
+    }
+
+    fn is_prefetching(&self, item: &QueueItem) -> bool {
+        !self.items.is_empty()
+            && item.find_session().is_some_and(|id| self.prefetching_sessions.contains(&id))
+    }
+
     fn requeue_items(&mut self, queue: &mut VecDeque<(ReplicaId, QueueItem)>) {
         self.sessions.clear();
+        self.prefetching_sessions.clear();
         self.first_unchecked_index = None;
         self.items.drain(..).rev().for_each(|item| queue.push_front(item));
     }
@@ -184,7 +216,7 @@ impl Admission {
     pub(in crate::replica) fn has_next_deletion(&mut self, rules: RequestRules) -> bool {
         let Some(sessions) = &mut self.sessions else { return false };
         self.queue.iter().any(|(_, item)| {
-            let QueueItem::Submission(Forwarded { identity, .. }) = item else { return false };
+            let QueueItem::Submission(Forwarded { identity, .. }, _) = item else { return false };
             item.find_next_body(sessions)
                 .is_some_and(|body| is_deletion(rules.frees_space, *identity, body.get_bytes()))
         })
@@ -199,9 +231,10 @@ impl Admission {
         (*self.queued_bytes.get(index)? == 0).then(|| self.arrival_times[index])
     }
 
-    /// Returns since when a request has waited for stored data from another replica.
+    /// Returns since when a request has waited for stored data that another replica has, or has read already.
     pub(in crate::replica) fn find_data_wait_start(&self) -> Option<Instant> {
-        self.validation.awaited_data.find_wait_start()
+        let Validation { awaited_data, prefetches, .. } = &self.validation;
+        awaited_data.find_wait_start().into_iter().chain(prefetches.find_late_job_start()).min()
     }
 
     /// Returns when the pending `Validate` command was issued, if an executor at `applied_op` has reached it.
@@ -265,7 +298,7 @@ impl Admission {
             self.queued_bytes[index] += item.submission.get_size();
             self.arrival_times[index] = now;
             self.batch_timer.record_item(&item.submission);
-            self.queue.push_back((entry_point, QueueItem::Submission(item)));
+            self.queue.push_back((entry_point, QueueItem::Submission(item, false)));
         }
     }
 
@@ -332,6 +365,8 @@ pub(in crate::replica) struct AdmissionRound {
 pub(in crate::replica) enum AdmittedItem {
     /// `content` is the next entry, if there is one. The entry point `waiter` awaits the commit of the log up to it.
     Accepted { content: Option<EntryContent>, waiter: Option<ReplicaId> },
+    /// The entry point learns that the submission waits for a job.
+    Held(ReplicaId, ForwardedHold),
     /// The entry point gets the rejection at once.
     Rejected(ReplicaId, ForwardedRejection),
 }
@@ -375,9 +410,6 @@ impl Admission {
         self.unapplied_state.release_through(feed.get_applied_op());
         if !self.validation.has_pending_command() {
             self.check_start = (now, feed.get_sent_op());
-        }
-        if self.validation.prefetches.finish_queries(now) {
-            self.held.requeue_items(&mut self.queue);
         }
     }
 
@@ -430,6 +462,10 @@ impl Admission {
         log_time: &mut LogTime,
         entry_points: ReplicaSet,
     ) -> Option<AdmissionRound> {
+        let (now, health_timeout) = (context.get_now(), context.config.get_health_timeout());
+        if self.validation.prefetches.finish_queries(now, health_timeout, entry_points) {
+            self.held.requeue_items(&mut self.queue);
+        }
         let Admission {
             sessions,
             queue,
@@ -577,26 +613,29 @@ impl Admission {
                 Some(timer_schedule.create_entry(entry, op, context.get_now()))
             } else if let Some((entry_point, item)) = queue.pop_front() {
                 let selector = state.get_apply_feed().get_request_selector();
-                let verdict = if held.blocks_item(&item) {
+                let verdict = if held.is_prefetching(&item) {
+                    Verdict::AwaitsPrefetch
+                } else if held.blocks_item(&item) {
                     Verdict::Blocked
                 } else if let Some(body) = item.find_next_body(sessions) {
                     validation.evaluate_body(rules.validator, selector, body)
                 } else {
                     Verdict::Valid
                 };
-                if verdict == Verdict::NeedsRead {
-                    held.first_unchecked_index.get_or_insert(held.items.len());
-                }
-                if matches!(verdict, Verdict::NeedsRead | Verdict::Blocked) {
-                    held.sessions.extend(item.find_session());
-                    held.items.push((entry_point, item));
-                    continue;
+                if let Verdict::NeedsRead | Verdict::AwaitsPrefetch | Verdict::Blocked = verdict {
+                    match held.hold_item(entry_point, item, verdict) {
+                        Some((hold, size)) => {
+                            queued_bytes[entry_point.to_index()] -= size;
+                            return Some(AdmittedItem::Held(entry_point, hold));
+                        }
+                        None => continue,
+                    }
                 } else if verdict == Verdict::NeedsValidation {
                     queue.push_front((entry_point, item));
                     round.needs_validation = true;
                     break;
                 }
-                if let QueueItem::Submission(item) = &item {
+                if let QueueItem::Submission(item, false) = &item {
                     queued_bytes[entry_point.to_index()] -= item.submission.get_size();
                 }
                 let (content, response) = match evaluate_item(
@@ -664,7 +703,9 @@ impl Admission {
         let Admission { queue, held, batch_timer, validation, .. } = self;
         if round.needs_validation || held.first_unchecked_index.is_some() {
             let held_items = &held.items[held.first_unchecked_index.unwrap_or(held.items.len())..];
-            let bodies = held_items.iter().chain(&*queue).filter_map(|(_, item)| item.find_body());
+            let items = held_items.iter().chain(&*queue).map(|(_, item)| item);
+            let bodies =
+                items.filter(|item| !held.is_prefetching(item)).filter_map(QueueItem::find_body);
             actions.extend(validation.create_command(bodies).map(Action::Execute));
         } else if queue.is_empty()
             && held.items.is_empty()
@@ -713,7 +754,7 @@ fn evaluate_item(
     op: OpNumber,
 ) -> Result<(Option<EntryContent>, Option<Payload>), ForwardedRejection> {
     let Forwarded { token, identity, submission } = match item {
-        QueueItem::Submission(forwarded) => forwarded,
+        QueueItem::Submission(forwarded, _) => forwarded,
         QueueItem::Fence { token } => {
             return Ok((
                 None,

@@ -35,7 +35,9 @@ pub(super) enum Verdict {
     NeedsValidation,
     /// The executor must read its stored data.
     NeedsRead,
-    /// A job is loading its stored data, or it must stay behind a held item.
+    /// A job is loading the stored data of it or of an earlier request of its session, or no further job may start.
+    AwaitsPrefetch,
+    /// It must stay behind a held item.
     Blocked,
 }
 
@@ -105,9 +107,10 @@ impl Validation {
                 }
                 false
             }
-            None if self.prefetches.is_running(request) => return Verdict::Blocked,
+            None if self.prefetches.is_running(request) => return Verdict::AwaitsPrefetch,
             None if selector.is_some_and(|selector| selector.selects_request(bytes)) => {
-                return Verdict::NeedsRead;
+                let must_wait = self.prefetches.must_wait(body);
+                return if must_wait { Verdict::AwaitsPrefetch } else { Verdict::NeedsRead };
             }
             None if validator.is_none() => true,
             None => {
@@ -126,7 +129,7 @@ impl Validation {
         &mut self,
         queued_bodies: impl Iterator<Item = &'a Body>,
     ) -> Option<ExecutorCommand> {
-        if self.pending_command.is_some() || !self.prefetches.can_start_query() {
+        if self.pending_command.is_some() {
             return None;
         }
         let mut total_bytes = 0;
