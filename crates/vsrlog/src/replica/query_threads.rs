@@ -17,7 +17,7 @@ use vsrlog_executor::{DeferredPrefetch, DeferredRead, ExecutorOutput};
 use vsrlog_transport::{PoolOptions, ThreadClass, read_thread_limit};
 
 use super::ReplicaError;
-use super::chunks::{RemotePermits, run_without_repair_wait};
+use super::chunks::{RemotePermits, run_in_read_budget, run_without_repair_wait};
 use super::client_output::ClientOutput;
 use super::lifecycle::{Lifecycle, describe_panic};
 use super::protocol_host::Event;
@@ -32,7 +32,8 @@ const THREAD_COUNT: usize = 12;
 /// it. The other threads keep the local history readable, however many clients wait for a hung archive.
 pub(super) const MAX_REMOTE_THREAD_COUNT: usize = THREAD_COUNT - 4;
 const MAX_CONNECTION_THREAD_COUNT: usize = MAX_REMOTE_THREAD_COUNT / 2;
-const PREFETCH_THREAD_COUNT: usize = 4;
+/// More than the full batches that may have a job at once, so that the job of a small request does not wait for those.
+const PREFETCH_THREAD_COUNT: usize = 16;
 /// From this limit on the process's threads, a busy replica can start all that it needs.
 const SUFFICIENT_THREAD_LIMIT: u64 = 96;
 
@@ -100,7 +101,8 @@ impl QueryPool {
     pub(super) fn queue_prefetch(&self, prefetch: DeferredPrefetch) {
         let protocol = Arc::clone(&self.protocol);
         self.prefetch_threads.queue_task(move |_| {
-            protocol.send_event(Event::Executor(run_without_repair_wait(|| prefetch.run_jobs())));
+            let event = run_in_read_budget(|| run_without_repair_wait(|| prefetch.run_jobs()));
+            protocol.send_event(Event::Executor(event));
             Ok(())
         });
     }
@@ -178,7 +180,7 @@ impl QueryPool {
                 read.expire_job(&mut emit);
                 Ok(())
             };
-            let result = catch_unwind(AssertUnwindSafe(run_job));
+            let result = run_in_read_budget(|| catch_unwind(AssertUnwindSafe(run_job)));
             let result = result.map_err(|panic| ReplicaError::StateMachinePanic {
                 method: "the job of StateMachine::defer_read",
                 op,

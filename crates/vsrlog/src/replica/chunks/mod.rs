@@ -9,6 +9,7 @@ mod checkpoint_pacer;
 mod job_store;
 mod pacer;
 mod read_back;
+mod read_budget;
 mod read_pool;
 mod remote_permits;
 mod throttle;
@@ -31,6 +32,7 @@ use vsrlog_format::types::ReplicaId;
 
 pub(super) use self::job_store::JobStore;
 pub(super) use self::pacer::{DiskLoad, Pacer, RateMeter};
+pub(super) use self::read_budget::ReadBudget;
 pub(super) use self::read_pool::ReadPool;
 pub(super) use self::remote_permits::RemotePermits;
 pub(super) use self::throttle::Throttle;
@@ -45,11 +47,35 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(250);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A read that waits for no repair reports this many missing chunks, which are then fetched concurrently.
 const MAX_REPORTED_CHUNK_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
-/// Reads of the history from this size on are paced. Smaller ones are lookups, which cost little bandwidth.
+/// Reads of the history from this size on are paced too. Smaller ones count only against the [`ReadBudget`].
 const MIN_PACED_BYTES: usize = 64 << 10;
 
 // A field of the store would also affect the deferred reads, which share it with the apply thread.
 thread_local!(static THREAD_REPAIR_TIMEOUT: Cell<Duration> = const { Cell::new(REPAIR_TIMEOUT) });
+
+thread_local!(static IS_BACKGROUND_THREAD: Cell<bool> = const { Cell::new(false) });
+
+/// Runs `call`, whose reads on this thread count against the [`ReadBudget`], because no commit waits for them.
+pub(super) fn run_in_read_budget<T>(call: impl FnOnce() -> T) -> T {
+    IS_BACKGROUND_THREAD.set(true);
+    let result = call();
+    IS_BACKGROUND_THREAD.set(false);
+    result
+}
+
+/// How the reads of one call are made, also on the helpers of its thread.
+#[derive(Clone, Copy)]
+struct ReadMode {
+    repair_timeout: Duration,
+    is_background: bool,
+}
+
+impl ReadMode {
+    fn get_current() -> Self {
+        let repair_timeout = THREAD_REPAIR_TIMEOUT.get();
+        Self { repair_timeout, is_background: IS_BACKGROUND_THREAD.get() }
+    }
+}
 
 /// Runs `call`, whose reads on this thread fail at a damaged chunk without a wait for its repair.
 pub(super) fn run_without_repair_wait<T>(call: impl FnOnce() -> T) -> T {
@@ -76,8 +102,9 @@ pub(super) struct StoreContext {
     pub(super) store: Arc<TieredStore>,
     pub(super) protocol: Arc<ProtocolRunner>,
     pub(super) read_pool: ReadPool,
-    /// Its threads may wait for the archive, so no request shares them.
-    pub(super) cold_read_pool: ReadPool,
+    /// Its threads may wait for the archive or for the budget, so the apply thread does not share them.
+    pub(super) background_read_pool: ReadPool,
+    pub(super) read_budget: ReadBudget,
     /// A read of the history holds one from its first range that is not on the local disk.
     pub(super) remote_read_permits: RemotePermits,
     pub(super) disk_load: Arc<DiskLoad>,
@@ -113,17 +140,26 @@ impl ManagedStore {
         self.is_cancelled.store(true, Ordering::Relaxed);
     }
 
+    fn read_local_range(
+        &self,
+        range: &(ChunkId, Range<usize>),
+        mode: ReadMode,
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        let _permit = mode.is_background.then(|| self.context.read_budget.acquire_permit());
+        self.context.store.read_ranges(std::slice::from_ref(range))
+    }
+
     /// After the local disk, asks the source that is likely to have the segment, and then the other.
     fn read_cold_range(
         &self,
         range: &(ChunkId, Range<usize>),
         permit: &OnceLock<Option<OwnedSemaphorePermit>>,
-        repair_timeout: Duration,
+        mode: ReadMode,
     ) -> Result<Bytes, CheckpointError> {
         let StoreContext { store, remote_read_permits, .. } = &*self.context;
         let acquire_permit = || remote_read_permits.acquire_permit();
         self.check_active()?;
-        match store.read_ranges(std::slice::from_ref(range)) {
+        match self.read_local_range(range, mode) {
             Err(CheckpointError::Unavailable(_))
                 if permit.get_or_init(acquire_permit).is_some() => {}
             result => {
@@ -133,13 +169,14 @@ impl ManagedStore {
         }
         let is_unavailable = |result: &_| matches!(result, Err(CheckpointError::Unavailable(_)));
         if !SegmentId::from_chunk_id(range.0).is_some_and(|id| store.prefers_archive(id.number)) {
-            let result = self.read_range(range, PEER_TIMEOUT.min(repair_timeout));
+            let repair_timeout = PEER_TIMEOUT.min(mode.repair_timeout);
+            let result = self.read_range(range, ReadMode { repair_timeout, ..mode });
             if !is_unavailable(&result) {
                 return result;
             }
         }
         match store.read_cold_ranges(std::slice::from_ref(range)) {
-            Err(CheckpointError::Unavailable(_)) => self.read_range(range, repair_timeout),
+            Err(CheckpointError::Unavailable(_)) => self.read_range(range, mode),
             result => Ok(result?.swap_remove(0)),
         }
     }
@@ -158,7 +195,7 @@ impl ManagedStore {
     fn read_range(
         &self,
         range: &(ChunkId, Range<usize>),
-        repair_timeout: Duration,
+        mode: ReadMode,
     ) -> Result<Bytes, CheckpointError> {
         let StoreContext { lifecycle, store, protocol, disk_load, restore_pacer, .. } =
             &*self.context;
@@ -170,14 +207,14 @@ impl ManagedStore {
         let mut repair_deadline = None;
         loop {
             self.check_active()?;
-            let id = match store.read_ranges(std::slice::from_ref(range)) {
+            let id = match self.read_local_range(range, mode) {
                 Err(CheckpointError::Unavailable(id)) => id,
                 result => return Ok(result?.swap_remove(0)),
             };
             // The chunks of a superseded job are freed everywhere, and must not be reported.
             self.check_active()?;
             protocol.send_event(Event::Chunk(ChunkEvent::Damaged(id)));
-            let deadline = *repair_deadline.get_or_insert_with(|| Instant::now() + repair_timeout);
+            let deadline = *repair_deadline.get_or_insert_with(|| Instant::now() + mode.repair_timeout);
             loop {
                 if Instant::now() >= deadline {
                     return Err(CheckpointError::Unavailable(id));
@@ -211,12 +248,12 @@ impl ChunkStore for ManagedStore {
         &self,
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError> {
-        let (store, repair_timeout) = (self.clone(), THREAD_REPAIR_TIMEOUT.get());
+        let (store, mode) = (self.clone(), ReadMode::get_current());
         let max_failure_count =
-            if repair_timeout.is_zero() { MAX_REPORTED_CHUNK_COUNT } else { NonZeroUsize::MIN };
-        self.context.read_pool.read_ranges(ranges, max_failure_count, move |range| {
-            store.read_range(range, repair_timeout)
-        })
+            if mode.repair_timeout.is_zero() { MAX_REPORTED_CHUNK_COUNT } else { NonZeroUsize::MIN };
+        let StoreContext { read_pool, background_read_pool, .. } = &*self.context;
+        let pool = if mode.is_background { background_read_pool } else { read_pool };
+        pool.read_ranges(ranges, max_failure_count, move |range| store.read_range(range, mode))
     }
 
     fn read_cold_ranges(
@@ -224,9 +261,9 @@ impl ChunkStore for ManagedStore {
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError> {
         let (store, permit) = (self.clone(), OnceLock::new());
-        let repair_timeout = THREAD_REPAIR_TIMEOUT.get();
-        self.context.cold_read_pool.read_ranges(ranges, NonZeroUsize::MIN, move |range| {
-            store.read_cold_range(range, &permit, repair_timeout)
+        let mode = ReadMode::get_current();
+        self.context.background_read_pool.read_ranges(ranges, NonZeroUsize::MIN, move |range| {
+            store.read_cold_range(range, &permit, mode)
         })
     }
 
@@ -296,7 +333,8 @@ mod tests {
             store: Arc::new(TieredStore::open(storage.chunks, storage.segments, archive).unwrap()),
             protocol: ProtocolRunner::new(&lifecycle, event_loop.create_waker()).0,
             read_pool: start_pool(),
-            cold_read_pool: start_pool(),
+            background_read_pool: start_pool(),
+            read_budget: ReadBudget::new(&Arc::default()),
             remote_read_permits: RemotePermits::new(1),
             disk_load: Arc::default(),
             checkpoint_rate_mib_s: 64,

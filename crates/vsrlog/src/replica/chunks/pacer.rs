@@ -113,9 +113,12 @@ impl DiskLoad {
         self.rate_reduction.store((1.0 - share).to_bits(), Ordering::Relaxed);
     }
 
+    pub(super) fn get_throttle_share(&self) -> f64 {
+        1.0 - f64::from_bits(self.rate_reduction.load(Ordering::Relaxed))
+    }
+
     fn get_bulk_share(&self) -> f64 {
-        let reduction = f64::from_bits(self.rate_reduction.load(Ordering::Relaxed));
-        if self.is_log_idle() { 1.0 } else { 1.0 - reduction }
+        if self.is_log_idle() { 1.0 } else { self.get_throttle_share() }
     }
 
     /// Returns whether the log has too few writes for bulk I/O to yield to them.
