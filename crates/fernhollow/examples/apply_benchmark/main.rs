@@ -208,9 +208,7 @@ impl Benchmark {
         }
         let is_retry = matches!(
             workload,
-            Workload::RecentRetries
-                | Workload::OldRetries
-                | Workload::ScatteredRetries
+            Workload::RecentRetries | Workload::OldRetries | Workload::ScatteredRetries
         );
         let (start, mut request_costs) = (Instant::now(), Vec::new());
         for batch_index in 0..batch_count {

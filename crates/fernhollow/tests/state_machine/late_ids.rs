@@ -1,7 +1,6 @@
 //! New ids cost no read, whatever their order, and stored ids are found whatever the filter covers.
 
 use fernhollow::TransferResult::{Exists, Ok};
-use fernhollow::wire::{Operation, encode_request};
 use fernhollow::{Transfer, get_id_time_ms};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};

@@ -66,7 +66,8 @@ fn loaded_records_outlast_other_requests_checkpoints_and_the_cache() {
     transfers.chunks(8_000).for_each(|batch| _ = ledger.create_transfers(batch));
     ledger.take_checkpoint();
     // They overlap, end with cached records, and the last one is submitted twice.
-    let mut batches: Vec<_> = (0..10).map(|index| &transfers[7_000 + 100 * index..][..8_000]).collect();
+    let mut batches: Vec<_> =
+        (0..10).map(|index| &transfers[7_000 + 100 * index..][..8_000]).collect();
     batches.push(batches[9]);
     let jobs: Vec<_> = batches.iter().map(|batch| ledger.defer_prefetch(batch).unwrap()).collect();
     jobs.into_iter().for_each(|job| job());

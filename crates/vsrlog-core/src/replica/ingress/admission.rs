@@ -24,8 +24,8 @@ use vsrlog_format::entry::{
 };
 use vsrlog_format::memory::LimitPolicy;
 use vsrlog_format::message::{
-    BundleReader, Forwarded, ForwardedHold, ForwardedRegistration, ForwardedRejection, ForwardedRequest,
-    ForwardingFence, Payload, Submission, ValidationQuery, ValidationResult,
+    BundleReader, Forwarded, ForwardedHold, ForwardedRegistration, ForwardedRejection,
+    ForwardedRequest, ForwardingFence, Payload, Submission, ValidationQuery, ValidationResult,
 };
 use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_format::session::SessionSummary;
@@ -59,7 +59,9 @@ const MAX_HELD_COUNT: usize = 1 << 15;
 enum QueueItem {
     /// The flag says that its entry point has a [`ForwardedHold`] for it. It then counts against no window.
     Submission(Forwarded, bool),
-    Fence { token: u64 },
+    Fence {
+        token: u64,
+    },
 }
 
 impl QueueItem {
@@ -121,7 +123,8 @@ impl HeldItems {
             self.first_unchecked_index.get_or_insert(self.items.len());
         } else if verdict == Verdict::AwaitsPrefetch {
             self.prefetching_sessions.extend(item.find_session());
-            if let QueueItem::Submission(Forwarded { token, submission, .. }, is_reported) = &mut item
+            if let QueueItem::Submission(Forwarded { token, submission, .. }, is_reported) =
+                &mut item
                 && !std::mem::replace(is_reported, true)
             {
                 notification = Some((ForwardedHold { token: *token }, submission.get_size()));

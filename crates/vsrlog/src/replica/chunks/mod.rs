@@ -214,7 +214,8 @@ impl ManagedStore {
             // The chunks of a superseded job are freed everywhere, and must not be reported.
             self.check_active()?;
             protocol.send_event(Event::Chunk(ChunkEvent::Damaged(id)));
-            let deadline = *repair_deadline.get_or_insert_with(|| Instant::now() + mode.repair_timeout);
+            let deadline =
+                *repair_deadline.get_or_insert_with(|| Instant::now() + mode.repair_timeout);
             loop {
                 if Instant::now() >= deadline {
                     return Err(CheckpointError::Unavailable(id));
@@ -249,8 +250,11 @@ impl ChunkStore for ManagedStore {
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError> {
         let (store, mode) = (self.clone(), ReadMode::get_current());
-        let max_failure_count =
-            if mode.repair_timeout.is_zero() { MAX_REPORTED_CHUNK_COUNT } else { NonZeroUsize::MIN };
+        let max_failure_count = if mode.repair_timeout.is_zero() {
+            MAX_REPORTED_CHUNK_COUNT
+        } else {
+            NonZeroUsize::MIN
+        };
         let StoreContext { read_pool, background_read_pool, .. } = &*self.context;
         let pool = if mode.is_background { background_read_pool } else { read_pool };
         pool.read_ranges(ranges, max_failure_count, move |range| store.read_range(range, mode))
