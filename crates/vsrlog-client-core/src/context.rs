@@ -30,10 +30,18 @@ pub(super) struct Call {
     pub(super) id: CallId,
     pub(super) body: Body,
     pub(super) deadline: Instant,
+    /// The time from its start to `deadline`.
+    pub(super) timeout: Duration,
     pub(super) budget: Budget,
 }
 
 impl Call {
+    /// Returns whether less than `required_time` remains. A call that has hardly waited is never late, so that some
+    /// calls always test whether the estimate of that time still holds.
+    pub(super) fn is_late(&self, now: Instant, required_time: Duration) -> bool {
+        self.deadline - now < required_time.min(self.timeout / 4 * 3)
+    }
+
     pub(super) fn get_message_size(&self) -> usize {
         HEADER_SIZE + self.body.get_bytes().len()
     }
@@ -197,7 +205,11 @@ impl Context {
     }
 
     /// Jitter of up to 50% separates clients from one another and from periodic loss.
-    fn sample_backoff_time(&mut self, initial_delay: Duration, doubling_count: u32) -> Instant {
+    pub(super) fn sample_backoff_time(
+        &mut self,
+        initial_delay: Duration,
+        doubling_count: u32,
+    ) -> Instant {
         let delay = initial_delay.saturating_mul(1 << doubling_count.min(20));
         let delay = delay.min(self.config.max_backoff.max(initial_delay));
         let jitter_ns = self.rng.u64(1..=(delay.as_nanos() / 2).max(1) as u64);

@@ -9,7 +9,7 @@ use vsrlog_format::types::{ClientRole, Epoch, OpNumber, ReplicaId};
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the fields are described with their variants")]
 pub enum CallError {
-    /// The deadline passed. `last_rejection` is the last reason that a replica gave for a delay.
+    /// The deadline passed, or a waiting request had too little time left in an overloaded cluster. `last_rejection` is the last reason that a replica gave for a delay.
     #[error("no reply before the deadline{}; {execution}", describe_rejection(.last_rejection))]
     Timeout { execution: Execution, last_rejection: Option<RejectionReason> },
     /// The caller gave the call up.

@@ -16,6 +16,7 @@ mod context;
 mod copies;
 mod credit;
 mod error;
+mod latency;
 mod poll_router;
 mod polls;
 mod queries;
@@ -566,7 +567,7 @@ impl Client {
         } else if !self.context.has_capacity(budget, size) {
             return Err(CallError::QueueFull { limit: self.context.config.max_pending_bytes });
         }
-        let call = Call { id: self.next_call_id, body, deadline, budget };
+        let call = Call { id: self.next_call_id, body, deadline, timeout: deadline - now, budget };
         self.next_call_id.0 += 1;
         self.next_expiry_scan = self.next_expiry_scan.into_iter().chain([deadline]).min();
         self.context.now = now;

@@ -5,6 +5,8 @@
 //! retried until it is answered or the session ends, even if its caller has timed out or
 //! cancelled; that also keeps it ordered before the caller's later requests.
 //!
+//! A waiting request that can no longer finish in time fails at its turn, or when the entry point refuses its credit.
+//!
 //! Retransmission is go-back-N: `send_index` returns to the first request that the entry point may
 //! lack. That happens at once when a loss is likely (another entry point or connection, a rejection). A
 //! timeout more often means a slow cluster, so it resends only a short prefix, and goes back only
@@ -41,7 +43,8 @@ use vsrlog_format::types::{
 
 use super::context::{Budget, Call, Context};
 use super::copies::CopyPolicy;
-use super::credit::SendCredit;
+use super::credit::{Demand, SendCredit};
+use super::latency::LatencyEstimate;
 use super::window::SendWindow;
 use super::{CallError, CallId, Execution, Reply};
 
@@ -122,6 +125,7 @@ pub(super) struct RequestPipeline {
     in_flight_bytes: usize,
     window: SendWindow,
     credit: SendCredit,
+    latency: LatencyEstimate,
     pub(super) copies: CopyPolicy,
     retry_time: Option<Instant>,
     retry_count: u32,
@@ -250,14 +254,31 @@ impl RequestPipeline {
         self.send_requests(context);
     }
 
-    /// Handles a message of the entry point. Returns whether it has the awaited grant.
+    /// Handles a message of the entry point. Returns whether it is the awaited answer.
     pub(super) fn handle_credit(&mut self, context: &mut Context, credit: Credit) -> bool {
-        let is_awaited = self.credit.handle_credit(credit);
+        let is_awaited = self.credit.handle_credit(context, credit);
+        if is_awaited {
+            self.fail_late_calls(context, Credit::LATENCY_MARGIN * credit.get_expected_latency());
+        }
         if is_awaited && self.in_flight_bytes == 0 {
             (self.retry_time, self.retry_count) = (None, 0);
         }
         self.send_requests(context);
         is_awaited
+    }
+
+    /// Fails the first waiting calls, as long as they have less than `required_time` left.
+    fn fail_late_calls(&mut self, context: &mut Context, required_time: Duration) {
+        while let Some(call) =
+            self.waiting.pop_front_if(|call| call.is_late(context.now, required_time))
+        {
+            context.finish_call(&call, Err(self.create_late_error()));
+        }
+    }
+
+    fn create_late_error(&self) -> CallError {
+        let last_rejection = self.last_rejection.or(Some(RejectionReason::Overloaded));
+        CallError::Timeout { execution: Execution::NotExecuted, last_rejection }
     }
 
     pub(super) fn record_transfer(&mut self, now: Instant) {
@@ -393,6 +414,7 @@ impl RequestPipeline {
         if let Ok(reply) = &result {
             self.window.record_reply(reply.body.len(), self.send_index, &context.config);
         }
+        self.latency.record_sample(context.now, context.now - request.numbered_at);
         request.report_result(context, result);
         self.last_use_time = self.last_use_time.max(request.numbered_at);
         self.confirmed_connection_number =
@@ -636,8 +658,8 @@ impl RequestPipeline {
         }
     }
 
-    /// If the next request lacks only credit, returns its size and that of all which the window would allow.
-    fn transmit_allowed_requests(&mut self, context: &mut Context) -> Option<(usize, usize)> {
+    /// If the next request lacks only credit, returns what the window would allow.
+    fn transmit_allowed_requests(&mut self, context: &mut Context) -> Option<Demand> {
         let Session::Active { registered, .. } = self.session else { return None };
         // Without a connection, requests stay unnumbered, so that their outcome stays certain.
         if self.resume_time.is_some() || !self.can_use_session(context) {
@@ -647,13 +669,22 @@ impl RequestPipeline {
         while (self.in_flight_bytes == 0 || self.in_flight_bytes < limit_bytes)
             && self.window.has_reply_capacity(self.send_index, &context.config)
         {
-            let size = match self.numbered.get(self.send_index) {
-                Some(request) => request.get_unanswered_bytes(),
-                None => self.find_next_call(context, &registered)?.get_message_size(),
+            let (size, timeout) = match self.numbered.get(self.send_index) {
+                Some(request) => (request.get_unanswered_bytes(), Duration::MAX),
+                None => {
+                    let call = self.find_next_call(context, &registered)?;
+                    (call.get_message_size(), call.timeout)
+                }
             };
-            if size > 0 && !self.credit.try_use_credit(size, self.in_flight_bytes) {
+            let needs_grant = self.latency.is_timeout_at_risk(timeout);
+            if size > 0 && !self.credit.try_use_credit(size, self.in_flight_bytes, needs_grant) {
                 let max_bytes = limit_bytes.min(context.get_pending_bytes(Budget::OtherCalls));
-                return Some((size, max_bytes.saturating_sub(self.in_flight_bytes)));
+                let max_bytes = max_bytes.saturating_sub(self.in_flight_bytes);
+                // A numbered request is sent whatever its deadline is.
+                let last_call =
+                    self.waiting.back().filter(|_| self.send_index == self.numbered.len());
+                let timeout = last_call.map_or(Duration::MAX, |call| call.deadline - context.now);
+                return Some(Demand { min_bytes: size, max_bytes, timeout });
             }
             if self.send_index == self.numbered.len() {
                 self.number_next_request(context);
@@ -685,6 +716,8 @@ impl RequestPipeline {
             } else if call.deadline <= context.now {
                 let (execution, last_rejection) = (Execution::NotExecuted, self.last_rejection);
                 CallError::Timeout { execution, last_rejection }
+            } else if call.is_late(context.now, self.latency.get_required_time(context.now, call)) {
+                self.create_late_error()
             } else {
                 return self.waiting.front();
             };

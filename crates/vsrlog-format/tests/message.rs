@@ -260,7 +260,7 @@ fn create_samples() -> Vec<Message> {
         Payload::Register(Register { nonce, previous_session: Default::default() }),
         Payload::Request(Request::new(session, number, number - 1), body.clone()),
         Payload::Probe(Probe { sent_at: Instant(1) }),
-        Payload::CreditRequest(CreditRequest { id: 1, min_bytes: 2, max_bytes: 3 }),
+        Payload::CreditRequest(CreditRequest { id: 1, min_bytes: 2, max_bytes: 3, timeout_us: 4 }),
         Payload::Credit(Credit { id: 1, granted_bytes: 2, window_bytes: 3, ..Credit::DEFAULT }),
         Payload::CloseSession(CloseSession { session }),
         Payload::Read(Read { read_id: 1 }, body.clone()),

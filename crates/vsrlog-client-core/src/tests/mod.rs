@@ -681,7 +681,9 @@ fn large_request_waits_for_its_grant_and_the_unused_part_is_released() {
     assert_eq!(request.min_bytes, 10_128);
     fixture.sent.clear();
     fixture.advance_to_deadline();
-    assert_eq!(fixture.sent, [(0, Payload::CreditRequest(request))]);
+    let [(0, Payload::CreditRequest(repeated))] = fixture.sent[..] else { panic!("no request") };
+    assert_eq!(CreditRequest { timeout_us: request.timeout_us, ..repeated }, request);
+    assert!(repeated.timeout_us < request.timeout_us);
     fixture.sent.clear();
 
     let grant = Credit { id: request.id, granted_bytes: 20_000, ..Credit::DEFAULT };

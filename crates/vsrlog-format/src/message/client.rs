@@ -126,6 +126,8 @@ define_wire_struct! {
         min_bytes: u64,
         /// The size of all requests that the client could send at once.
         max_bytes: u64,
+        /// The time until the deadline of the last of those requests.
+        timeout_us: u64,
     }
 }
 
@@ -135,17 +137,24 @@ impl CreditRequest {
 
     /// Returns the message that releases the grant with `id`.
     pub fn create_release(id: u64) -> Self {
-        Self { id, min_bytes: 0, max_bytes: 0 }
+        Self { id, min_bytes: 0, max_bytes: 0, timeout_us: 0 }
+    }
+
+    /// Returns `timeout_us`, or an hour if that is less.
+    pub fn get_timeout(&self) -> Duration {
+        Duration::from_micros(self.timeout_us).min(Duration::from_secs(3_600))
     }
 }
 
 define_wire_struct! {
     /// What a client may send to the entry point. The windows apply until the next such message.
     Credit {
-        /// The [`CreditRequest`] that this grants, or zero.
+        /// The [`CreditRequest`] that this grants or refuses, or zero.
         id: u64,
-        /// The size of the requests that may be sent now, whatever is in flight.
+        /// The size of the requests that may be sent now, whatever is in flight. It is zero in a refusal.
         granted_bytes: u64,
+        /// The time that a request is expected to take from now, or zero. A refused client waits at least this long.
+        expected_latency_us: u64,
         /// A request needs no grant while the unanswered ones have at most this size, its own included.
         window_bytes: u64,
         /// The same for a small request. One of them may always be in flight.
@@ -160,10 +169,23 @@ impl Credit {
     pub const DEFAULT: Self = Self {
         id: 0,
         granted_bytes: 0,
+        expected_latency_us: 0,
         window_bytes: 0,
         small_window_bytes: 32 << 10,
         max_small_bytes: HEADER_SIZE as u32 + (4 << 10),
     };
+    /// A call that has waited is sent only if it has this multiple of the expected latency left.
+    pub const LATENCY_MARGIN: u32 = 2;
+
+    /// Returns whether the calls of the [`CreditRequest`] have too little time left.
+    pub fn is_refusal(&self) -> bool {
+        self.id != 0 && self.granted_bytes == 0
+    }
+
+    /// Returns `expected_latency_us`, or an hour if that is less.
+    pub fn get_expected_latency(&self) -> Duration {
+        Duration::from_micros(self.expected_latency_us).min(Duration::from_secs(3_600))
+    }
 }
 
 define_wire_struct! {

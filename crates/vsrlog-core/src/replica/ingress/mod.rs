@@ -1,5 +1,6 @@
 pub(super) mod admission;
 mod awaited_data;
+mod bulk_window;
 mod credit;
 pub(super) mod drain_window;
 pub(super) mod entry_point;
@@ -12,5 +13,6 @@ pub(super) mod peer_validation;
 pub(super) mod prefetch;
 pub(super) mod recommendation;
 pub(super) mod sessions;
+mod submission_queue;
 pub(super) mod validation;
 pub(super) mod validation_service;

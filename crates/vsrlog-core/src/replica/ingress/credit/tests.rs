@@ -8,18 +8,36 @@ struct Fixture {
     load: Load,
     /// By connection: the window in its last message.
     windows: BTreeMap<u64, u64>,
+    refused_connections: Vec<u64>,
+}
+
+/// The connections from 10,000 on have a second certificate.
+fn create_client(connection: u64) -> ClientAddress {
+    let identity = u128::from(connection / 10_000 * 2).into();
+    ClientAddress { connection: ConnectionId(connection), identity }
 }
 
 impl Fixture {
     fn new() -> Self {
         let issuer = CreditIssuer::new(&ProtocolConfig::default());
-        Self { issuer, now: Instant(0), load: Load::default(), windows: BTreeMap::new() }
+        let (now, load, windows, refused_connections) = Default::default();
+        Self { issuer, now, load, windows, refused_connections }
     }
 
     fn request_batches(&mut self, connections: impl IntoIterator<Item = u64>) {
-        let request = CreditRequest { id: 1, min_bytes: BATCH_BYTES as u64, max_bytes: 0 };
+        self.request_credit(connections, BATCH_BYTES, 30_000);
+    }
+
+    fn request_credit(
+        &mut self,
+        connections: impl IntoIterator<Item = u64>,
+        size: usize,
+        timeout_ms: u64,
+    ) {
+        let (min_bytes, timeout_us) = (size as u64, 1_000 * timeout_ms);
+        let request = CreditRequest { id: 1, min_bytes, max_bytes: 0, timeout_us };
         for connection in connections {
-            self.issuer.handle_credit_request(self.now, ConnectionId(connection), request);
+            self.issuer.handle_credit_request(self.now, create_client(connection), request);
         }
     }
 
@@ -35,6 +53,8 @@ impl Fixture {
         self.issuer.issue_credit(self.now, self.load);
         let messages: Vec<_> = std::iter::from_fn(|| self.issuer.poll_message()).collect();
         self.windows.extend(messages.iter().map(|(id, credit)| (id.0, credit.window_bytes)));
+        let refusals = messages.iter().filter(|(_, credit)| credit.is_refusal());
+        self.refused_connections.extend(refusals.map(|(id, _)| id.0));
         messages.iter().filter(|(_, credit)| credit.granted_bytes > 0).map(|(id, _)| id.0).collect()
     }
 }
@@ -49,7 +69,11 @@ fn grants_keep_their_order_and_grow_with_the_completed_bytes() {
     fixture.load.pending_bytes = 4 * BATCH_BYTES;
     assert_eq!(fixture.issue_after(10), []);
 
-    fixture.issuer.record_completion(fixture.now, std::mem::take(&mut fixture.load.pending_bytes));
+    fixture.issuer.record_completion(
+        fixture.now,
+        std::mem::take(&mut fixture.load.pending_bytes),
+        None,
+    );
     assert!(fixture.issue_after(0).into_iter().eq(4..12));
 }
 
@@ -60,7 +84,7 @@ fn requests_without_credit_leave_half_of_the_throughput_to_the_grants() {
     fixture.request_batches(0..40);
     let mut grant_count = 0;
     for _ in 0..20 {
-        fixture.issuer.record_completion(fixture.now, BATCH_BYTES);
+        fixture.issuer.record_completion(fixture.now, BATCH_BYTES, None);
         grant_count += fixture.issue_after(10).len();
     }
     assert_eq!(grant_count, 10);
@@ -84,7 +108,7 @@ fn released_grant_goes_to_the_next_client_and_a_repeated_request_gets_its_grant_
     fixture.request_batches([2]);
     for (connection, id) in [(0, 1), (1, 7)] {
         let release = CreditRequest::create_release(id);
-        fixture.issuer.handle_credit_request(fixture.now, ConnectionId(connection), release);
+        fixture.issuer.handle_credit_request(fixture.now, create_client(connection), release);
     }
     assert_eq!(fixture.issue_after(1), [2, 4]);
 }
@@ -116,7 +140,7 @@ fn congestion_revokes_the_windows_and_is_a_backlog_only_during_progress() {
     }
     fixture.issue_after(5_000);
     assert!(!fixture.issuer.is_backlogged(fixture.now));
-    fixture.issuer.record_completion(fixture.now, 1);
+    fixture.issuer.record_completion(fixture.now, 1, None);
     fixture.issue_after(1_000);
     assert!(fixture.issuer.is_backlogged(fixture.now));
 }
@@ -128,4 +152,51 @@ fn half_full_queue_allows_each_client_one_small_request() {
     fixture.issue_after(0);
     fixture.issuer.record_arrival(fixture.now, ConnectionId(0), 200);
     assert_eq!(fixture.issuer.poll_message().unwrap().1.small_window_bytes, 0);
+}
+
+#[test]
+fn small_request_and_second_certificate_pass_the_waiters_of_a_bulk_load() {
+    let mut fixture = Fixture::new();
+    fixture.request_batches(0..40);
+    assert_eq!(fixture.issue_after(0), [0, 1, 2, 3]);
+    fixture.request_batches([10_000]);
+    fixture.request_credit([40, 41], 16 << 10, 30_000);
+    assert_eq!(fixture.issue_after(1), [40, 41]);
+
+    fixture.issuer.record_completion(fixture.now, 2 * BATCH_BYTES, None);
+    assert_eq!(fixture.issue_after(0), [4, 10_000]);
+}
+
+#[test]
+fn short_timeouts_limit_the_grants_and_late_calls_are_refused() {
+    let mut fixture = Fixture::new();
+    fixture.issuer.record_completion(fixture.now, 6 * BATCH_BYTES, None);
+    fixture.request_credit(0..10, BATCH_BYTES, 90);
+    assert_eq!(fixture.issue_after(0), [0, 1]);
+    assert_eq!(fixture.issue_after(70), []);
+
+    fixture.issuer.record_completion(fixture.now, 6 * BATCH_BYTES, None);
+    fixture.request_credit([10], BATCH_BYTES, 90);
+    assert_eq!(fixture.issue_after(0), [10]);
+    assert!(fixture.refused_connections.into_iter().eq(2..10));
+}
+
+#[test]
+fn small_requests_need_grants_only_while_they_are_a_backlog() {
+    let mut fixture = Fixture::new();
+    fixture.load = Load { pending_bytes: 1 << 20, small_bytes: 1 << 20, ..Load::default() };
+    for _ in 0..3 {
+        fixture.issuer.record_completion(fixture.now, 10_000, None);
+        fixture.issue_after(60);
+    }
+    fixture.issuer.record_arrival(fixture.now, ConnectionId(0), 200);
+    assert_eq!(fixture.issuer.poll_message().unwrap().1.max_small_bytes, 0);
+
+    fixture.request_credit([0], 200, 30_000);
+    fixture.issuer.issue_credit(fixture.now, Load::default());
+    let (_, credit) = fixture.issuer.poll_message().unwrap();
+    assert_eq!(
+        (credit.granted_bytes, credit.max_small_bytes),
+        (200, Credit::DEFAULT.max_small_bytes)
+    );
 }
