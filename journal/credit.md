@@ -1,5 +1,7 @@
 # Admission by credit
 
+[Deadlines](deadlines.md) and [fair shares](fair-admission.md) have since replaced the order of arrival.
+
 ## Problem
 
 1,500 clients each appended 250 kB at once, over links of 100 Mbit/s. The links need 32 s for that, but only 81 to 150 appends finished

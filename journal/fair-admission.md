@@ -44,3 +44,22 @@ per byte.
 `overload.toml` on 8 cores first seemed to suffer: three of five runs had a view change or a gap above 500 ms, and
 none of four without shares. Eleven more runs showed no such difference (gaps of 55 to 122 ms with shares and 46 to
 235 without). Its clients keep less than a share in flight, so the shares hardly act there.
+
+## Shares by certificate, and a short pipeline
+
+A share of 1 MiB for each connection did nothing against 32 connections with one full batch each: the others' p99 was 0.2 to 1.2 s. The shares are deleted.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where does a bulk request wait? | At the entry point, where a light one passes it at once | At its client, each slot of a short pipeline would idle for a round trip. The primary would know the exact pipeline, but its queue is in order for the fences. |
+| In which order? | Fair queueing by certificate, and then by connection, for grants too | By certificate alone, the processes of one service could starve each other. |
+| How long is the pipeline? | 1.25 times the base latency plus 3 ms, while a light session or a second certificate is active | A fixed two batches would limit a distant zone to 400,000 transfers/s. A pipeline that is always short would lose peak throughput to jitter. |
+| How does an entry point know of light clients elsewhere? | From the size and `unacknowledged_count` of the log's entries | A flag in heartbeats needs an account for every request. |
+| What does a request cost? | Its size, or its memory estimate | Apply time is not measured for each request. The window follows it through the latency. |
+
+The earlier objection to a base latency was that a fault invalidates it. Here it rises whenever the window is at its minimum and requests are still late.
+
+The first version grew each window by a quarter per round trip, and gave all connections equal shares. On a host with a load average of 90, the p99 beside 32 floods was then 3.8 s. The likely cause: one entry
+point stayed at its minimum, and a regular connection that had once fallen behind got less than its rate there. Growth is now mostly additive, and cheap requests get eight shares.
+
+RESULTS_FAIR

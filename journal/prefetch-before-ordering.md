@@ -28,3 +28,29 @@ was 12.7 ms with them and 11.8 ms without. **No gain was shown at p99**, because
 A job took 1.2 ms at the median and 45 ms at most.
 
 The repeated batch itself waits for one more round trip between the zones, and its body crosses them twice.
+
+## Removing the fallbacks
+
+Eight sessions that repeated scattered old batches raised everyone's p99 to 3 to 10 s. The reads returned to the apply thread in five ways, and the held requests
+stalled the others in two more.
+
+| Cause | Change |
+|---|---|
+| A job took over 1 s. | The timeout is deleted. A primary whose job alone is late, compared with all its backups, hands over. |
+| A backup took 20 ms longer than twice the primary's time. | Entry points are awaited for three times that time plus the health timeout. Other backups are not awaited. |
+| A checkpoint dropped the answers, or freed chunks under a job. | Answers outlast checkpoints. A job keeps each step of 2,000 ids, and is repeated if a checkpoint was adopted meanwhile. |
+| One request removed an id that another still needed, or 56,000 ids cleared the cache. | Answers belong to their request. |
+| The id cache evicted a record while the job ran. | The job's answers include a copy. |
+| Held requests filled their entry point's credit and forwarding window. | The primary reports them with `ForwardedHold`, and they count against neither. |
+| 1 MiB of unfinished jobs stopped every check. | Large requests leave room for smaller ones. |
+
+The two caches became one list of loads that nothing updates. A record never changes. The answer that a checkpoint lacks an id holds while memory still has every record since the
+read, so each load stores the number of the next record. The first idea, to remove such an answer when a request names its id, needed a map that the apply thread fills and rehashes.
+
+The client's `prefetch_transfers` steps, with their thread, backlog and reservations, are deleted, because they only divided the stall.
+
+**Not built:** answering a wholly decided batch at the entry point. It would save five of six replicas' reads. But a reply names an op and takes a request number, so the session
+would still need an entry. The apply thread still reads after a failed job, for ids outside the window, on a backup whose cache lacks what the primary's has, and in a replay.
+The primary also still searches the filter on its apply thread for a batch of late ids.
+
+RESULTS_RETRIES

@@ -1,0 +1,33 @@
+# Deadlines under overload
+
+## Problem
+
+At twice the capacity with timeouts of 100 ms, 17% to 26% of the executed transfers were answered in time. After a pause of 5 s at 55% load, three attempts of 2 s kept a cluster
+overloaded for good. A client sent its oldest call first, even just before its deadline, and an entry point admitted at least 1 MiB whatever the rate was.
+
+## Options
+
+The figures are from `deadlines.rs`: three simulated replicas at twice the capacity, as the share of the capacity that is answered in time.
+
+| Design | 6 clients, 32 kB, 200 ms | 15 clients, 250 kB, 150 ms |
+|---|---|---|
+| The client fails late calls and keeps half a timeout of answers in flight. `CreditRequest` has the timeout. | 17% | Not run |
+| The same with a third | 70% | 47% |
+| **The client's window ignores the timeout. A client whose latency exceeds a sixth of its timeout uses only grants.** | 100%, and 100% at ten times | 97%, and 98% at ten times |
+
+The wrong guess was that clients could limit themselves. Their minimum windows add up, and a client with a window never asks for credit, so the entry point learned no timeout.
+
+The entry point admits what it completes in a third of the waiting call's timeout. A limit below the latency without a queue would shrink with the rate that it causes, so it is at least 1.5 times
+that base latency. The base is a minimum, and rises only while the limit is one request. A waiter with less than twice the expected latency left is refused if another one waits.
+
+A refusal is reported as `Timeout` with `NotExecuted` and the reason `Overloaded`, so existing programs handle it. The client core itself obeys the hint, with jitter and doubling, which
+covers every language. A waiting call costs the cluster nothing, so that limit on requests for credit takes the place of a budget of retries. The hint is not part of the error.
+
+## Results
+
+RESULTS_DEADLINES
+
+## Limits
+
+On a simulated link of 6 Mbit/s, with 15 clients, requests of 4 kB, timeouts of 300 ms and 17 times the capacity, only 51% of the capacity was answered in time. The cause was not isolated; replies
+wait on the same link, which the entry point does not see. The test has three times that bandwidth, which is what its stated capacity needs.

@@ -1,0 +1,24 @@
+# One budget for background reads
+
+## Problem
+
+On a volume of 3,000 operations/s, 310 statements/s made each sync five times as slow. Only reads of 64 KiB and more were paced, and twelve query threads
+with sixteen helpers issued the smaller ones without a limit. The prefetches of old ids even used the apply thread's own helpers.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Pace small reads by the throttle's share of a rate | Not built. The share spans a factor of 8, and devices span 3,000 to 1,000,000 operations/s. |
+| Estimate the device's rate | Not built. A volume with a token bucket has two rates. |
+| **Limit the reads in flight** | Chosen. A write waits for at most that many reads on any device. The limit is 128 times the square of the share, so 2 to 128. |
+
+Deferred reads and prefetch jobs take a permit for each read of the local disk, in order of arrival. They hold none while they wait for a peer or the archive.
+
+## Results
+
+RESULTS_BUDGET
+
+## Not done
+
+A statement of 20 rows still needs about 25 reads, which only another layout of the account index would change. Reads of the log for subscriptions keep their own pacer.
