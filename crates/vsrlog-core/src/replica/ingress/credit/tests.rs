@@ -197,6 +197,6 @@ fn small_requests_need_grants_only_while_they_are_a_backlog() {
     let (_, credit) = fixture.issuer.poll_message().unwrap();
     assert_eq!(
         (credit.granted_bytes, credit.max_small_bytes),
-        (200, Credit::DEFAULT.max_small_bytes)
+        (200, fixture.issuer.limits.max_small_bytes)
     );
 }
