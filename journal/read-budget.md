@@ -11,7 +11,7 @@ with sixteen helpers issued the smaller ones without a limit. The prefetches of 
 |---|---|
 | Pace small reads by the throttle's share of a rate | Not built. The share spans a factor of 8, and devices span 3,000 to 1,000,000 operations/s. |
 | Estimate the device's rate | Not built. A volume with a token bucket has two rates. |
-| **Limit the reads in flight** | Chosen. A write waits for at most that many reads on any device. The limit is 128 times the square of the share, so 2 to 128. |
+| **Limit the reads in flight** | Chosen. A write waits for at most that many reads on any device. The limit is 256 times the square of the share, so 4 to 256. |
 
 Deferred reads and prefetch jobs take a permit for each read of the local disk, in order of arrival. They hold none while they wait for a peer or the archive.
 

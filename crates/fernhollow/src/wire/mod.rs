@@ -287,7 +287,7 @@ pub enum Write<'a> {
     /// Executes transfers.
     CreateTransfers(PackedTransfers<'a>),
     /// Loads the records of transfer ids into memory.
-    /// Only clients of earlier releases send it. It loads nothing.
+    /// The logs of earlier releases contain it. It loads nothing.
     PrefetchTransfers,
     /// Deletes or completes history.
     History(HistoryWrite),

@@ -11,8 +11,8 @@ use crossbeam_channel::{Sender, bounded};
 
 use super::DiskLoad;
 
-/// The limit at the throttle's full share. It falls with the square of the share, to 2 at an eighth.
-const MAX_READ_COUNT: f64 = 128.0;
+/// The limit at the throttle's full share. It falls with the square of the share, to 4 at an eighth.
+const MAX_READ_COUNT: f64 = 256.0;
 
 pub(in crate::replica) struct ReadBudget {
     load: Arc<DiskLoad>,
@@ -83,7 +83,7 @@ mod tests {
             load.set_bulk_share(share);
             ReadBudget::new(&load).get_limit()
         });
-        assert_eq!(limits, [128, 2, 32, 128]);
+        assert_eq!(limits, [256, 4, 64, 256]);
     }
 
     #[test]
@@ -92,7 +92,7 @@ mod tests {
         load.set_log_rate(1);
         load.set_bulk_share(0.125);
         let (budget, order) = (&ReadBudget::new(&load), &Mutex::new(Vec::new()));
-        let [first_permit, _second_permit] = [(); 2].map(|()| budget.acquire_permit());
+        let [first_permit, _second, _third, _fourth] = [(); 4].map(|()| budget.acquire_permit());
 
         std::thread::scope(|scope| {
             for index in 0..4 {
@@ -108,6 +108,6 @@ mod tests {
         });
 
         assert_eq!(*order.lock().unwrap(), [0, 1, 2, 3]);
-        assert_eq!(budget.lock_state().running_count, 1);
+        assert_eq!(budget.lock_state().running_count, 3);
     }
 }
