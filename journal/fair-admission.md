@@ -62,4 +62,13 @@ The earlier objection to a base latency was that a fault invalidates it. Here it
 The first version grew each window by a quarter per round trip, and gave all connections equal shares. On a host with a load average of 90, the p99 beside 32 floods was then 3.8 s. The likely cause: one entry
 point stayed at its minimum, and a regular connection that had once fallen behind got less than its rate there. Growth is now mostly additive, and cheap requests get eight shares.
 
-RESULTS_FAIR
+These runs of `bulk_load_delays_others.sh` alternated, with three replicas in memory on a host with a load average of 160. No quiet machine was available. The controls had a p99 of 22 to 35 ms.
+
+| Window | Regular p50, p99 (ms) | Transfers/s in all |
+|---|---|---|
+| None (`client_pipeline_bytes` of 16 MiB) | 221, 818; 137, 629 | 1,272,000; 1,785,000 |
+| The base is the minimum of single samples | 46, 443; 22, 70 | 715,000; 1,047,000 |
+
+That loses 42% of the throughput to the host's jitter, so the base is now the minimum of a smoothed latency.
+
+**Not done:** beside a flood of holds the p99 was still 358 ms against 23. While a checkpoint is overdue, the primary delays all requests in order of arrival, also the light ones.

@@ -53,4 +53,5 @@ The client's `prefetch_transfers` steps, with their thread, backlog and reservat
 would still need an entry. The apply thread still reads after a failed job, for ids outside the window, on a backup whose cache lacks what the primary's has, and in a replay.
 The primary also still searches the filter on its apply thread for a batch of late ids.
 
-RESULTS_RETRIES
+Two runs of `old_retries_delay_others.sh` on a host with a load average near 100 had a regular p99 of 171 and 77 ms, beside controls of 78 and 68 ms. The changes were not measured separately.
+The cost: under the first [read budget](read-budget.md), none of the eight batches finished within the 8 s, where the cluster had served 20,000 ids/s.
