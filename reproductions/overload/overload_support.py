@@ -90,7 +90,15 @@ class Ledger(Cluster):
         self.account_count, self.disks = account_count, []
         source_path = Path(__file__).resolve().with_name("modeled_disk.c")
         subprocess.run(
-            ["cc", "-O2", "-shared", "-fPIC", "-o", f"{self.directory}/modeled_disk.so", source_path],
+            [
+                "cc",
+                "-O2",
+                "-shared",
+                "-fPIC",
+                "-o",
+                f"{self.directory}/modeled_disk.so",
+                source_path,
+            ],
             check=True,
         )
         with open(self.config, "a") as file:

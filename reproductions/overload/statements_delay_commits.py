@@ -43,7 +43,7 @@ def measure_window():
     first_counters = read_counters()
     time.sleep(WINDOW_S)
     sync_time_s, sync_count, read_count = (
-        last - first for first, last in zip(first_counters, read_counters())
+        last - first for first, last in zip(first_counters, read_counters(), strict=True)
     )
     sync_ms, latency = 1000 * sync_time_s / sync_count, writers[0].summarize_rows(WINDOW_S)
     return (
