@@ -53,7 +53,7 @@ A share of 1 MiB for each connection did nothing against 32 connections with one
 |---|---|---|
 | Where does a bulk request wait? | At the entry point, where a light one passes it at once | At its client, each slot of a short pipeline would idle for a round trip. The primary would know the exact pipeline, but its queue is in order for the fences. |
 | In which order? | Fair queueing by certificate, and then by connection, for grants too | By certificate alone, the processes of one service could starve each other. |
-| How long is the pipeline? | 1.25 times the base latency plus 3 ms, while a light session or a second certificate is active | A fixed two batches would limit a distant zone to 400,000 transfers/s. A pipeline that is always short would lose peak throughput to jitter. |
+| How long is the pipeline? | 11/8 of the base latency plus 3 ms, while a light session or a second certificate is active | A fixed two batches would limit a distant zone to 400,000 transfers/s. A pipeline that is always short would lose peak throughput to jitter. |
 | How does an entry point know of light clients elsewhere? | From the size and `unacknowledged_count` of the log's entries | A flag in heartbeats needs an account for every request. |
 | What does a request cost? | Its size, or its memory estimate | Apply time is not measured for each request. The window follows it through the latency. |
 
@@ -68,7 +68,16 @@ These runs of `bulk_load_delays_others.sh` alternated, with three replicas in me
 |---|---|---|
 | None (`client_pipeline_bytes` of 16 MiB) | 221, 818; 137, 629 | 1,272,000; 1,785,000 |
 | The base is the minimum of single samples | 46, 443; 22, 70 | 715,000; 1,047,000 |
+| The base is the minimum of a smoothed latency (load average of 100) | 62, 1,188; 28, 83 | 1,555,000; 2,012,000 |
+| None, beside those two | 157, 1,341; 86, 330 | 1,711,000; 2,542,000 |
 
-That loses 42% of the throughput to the host's jitter, so the base is now the minimum of a smoothed latency.
+The first loses 42% of the throughput to the host's jitter, and the second 9% to 21%. But the second took a standing queue for the base in the simulator, where a small request then waited 66 to 102 ms instead of 51.
+The final rule has no smoothing, and moves the base halfway to each lower sample. It was not measured on real processes. Its factor comes from 18 variants in the simulator, so that test is no independent check:
+
+| Factor of the base | Worst latency of a small request (ms), and batches of 400, for three rates of growth | The same if a smoothed latency must be late too |
+|---|---|---|
+| 10/8 | 46 to 51; 276 to 345 | 50 to 51; 258 to 313 |
+| **11/8** | 47 to 48; 343 to 352 | 52 to 69; 307 to 345 |
+| 12/8 | 61 to 69; 352 to 371 | 67 to 89; 340 to 405 |
 
 **Not done:** beside a flood of holds the p99 was still 358 ms against 23. While a checkpoint is overdue, the primary delays all requests in order of arrival, also the light ones.

@@ -9,7 +9,7 @@ use vsrlog_format::types::Instant;
 
 use super::context::Call;
 
-/// A longer latency is that of an outage, which says nothing about the next request.
+/// A longer latency is that of an outage, which says nothing about the next request. Nor does an older estimate.
 const MAX_SAMPLE: Duration = Duration::from_secs(1);
 /// A timeout is at risk below this multiple of the latency. An entry point aims at a lower multiple.
 const MIN_TIMEOUT_MULTIPLE: u32 = 6;
@@ -29,11 +29,11 @@ impl LatencyEstimate {
         let latency = latency.min(MAX_SAMPLE);
         self.last_sample = latency;
         (self.mean, self.deviation) = match self.sampled_at.replace(now) {
-            Some(_) => (
+            Some(time) if now - time < MAX_SAMPLE => (
                 (7 * self.mean + latency) / 8,
                 (3 * self.deviation + self.mean.abs_diff(latency)) / 4,
             ),
-            None => (latency, latency / 2),
+            _ => (latency, latency / 2),
         };
     }
 

@@ -88,7 +88,13 @@ fn check_timely_goodput(
     let calls =
         offer_load(&mut cluster, &clients, options, CALLS_PER_S / 4, Duration::from_secs(1));
     cluster.run_for(timeout);
-    assert_eq!(count_replies(&cluster, &calls), calls.len(), "calls fail after the overload");
+    for (index, call) in calls.into_iter().enumerate() {
+        let result = cluster.get_result(call);
+        assert!(
+            matches!(result, Some(Ok(_))),
+            "call {index} after the overload: {result:?}\n{cluster}"
+        );
+    }
     assert_eq!(cluster.count_started_views(), 1);
 }
 
