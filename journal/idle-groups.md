@@ -37,3 +37,8 @@ The price is a pause of 3 s instead of 1.5 s when a single replica stops on a ru
 
 In a development build on an overloaded machine, the timers alone lowered an idle node with 200 groups from 0.35–0.37 to 0.26–0.30 cores. With 100 groups, all served 439 and 286 ms after a kill with the old timers, and
 251 and 198 ms with the new. With 200 groups a node had 26 descriptors and 239 MiB of disk, of which 132 were the reserve.
+
+With 400 groups it had 26 descriptors, 109 to 115 MiB of memory and 343 MiB of disk. A further group thus takes 0.52 MiB of disk, and 215 KiB of memory, which **misses** the goal.
+The example now spreads the first primaries over the nodes, so a kill causes a third of the elections that it caused in the earlier runs.
+
+Not measured on a quiet machine: the processor time and the pause with 1,000 groups, and the throughput of 48. Nothing was changed for the latter except the size of segments, and the disk's rate of syncs still limits it.
