@@ -49,6 +49,13 @@ report from a backup and a second commit.
 
 ## What remains
 
+Two tests of `hazards` fail since this design landed, and neither was weakened:
+
+- `deadlines::clients_with_full_batches_get_the_capacity_within_their_timeouts` gets 848 timely replies of 1002, and needs 90%. The admission by deadline was written at the same time, and probably omits the wait for the `Digest` entry.
+- `catch_up::admission_slows_for_healthy_voters_of_two_zones` uses no digests. It failed for the cluster seeds 1 (its own) and 2, and passed for 0 and 3. Other seeds were not tried before the change.
+
+`determinism::backup_waits_until_the_peers_have_compared_its_checkpoint` passes, but takes 60 s, which equals `checkpoint_lease_ms`.
+
 No reproduction and no planted bug has been run with this design. The reproductions of the issues that it should end still have the tag `known-issue`: break6-replay-1 to 5, break6-keys-2, core4-2b, core4-3b, core4-8, break-final-4b and break-replay-3b.
 
 A dispute is not stored. If the only correct replica restarts during one, and its restore is incomplete too, all agree on the wrong state. No client has seen the other one.
