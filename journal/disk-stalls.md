@@ -54,3 +54,32 @@ The limit differs between hosts, and presumably with their other tenants.
 
 Creating 40 million accounts wrote 17 GiB in 15 s: for each replica, 32 bytes for each account to the log, zeros for its new files, and 16 bytes to checkpoints.
 A request now has whole ids and four columns, which is 17 bytes for each account of the scenarios. Packing the ids too would let a request of 16 kB grow into a checkpoint of 256 kB, before the reserve of a full disk knows of it.
+
+These runs of `mission` took 30 s each, on one machine and in this order. They are `1d45c5ba` with two temporary switches and `--stages`, and all were verified.
+
+| Accounts | p50 | p99 | p99 of the probe | Slowest batch of the first five seconds (ms) | Steal |
+|---|---|---|---|---|---|
+| **Packed** | 6.46 | **9.8** | 1.3 | 18, 10, 13, 9, 7 | 0.01 |
+| Plain | 6.79 | 20.8 | 4.6 | 39, 28, 24, 26, 19 | 0.01 |
+| Packed, and no zero-filling | 6.97 | 155 | 32.3 | 13, 10, 12, 8, 7 | 0.01 |
+| Plain | 7.85 | 42.7 | 19.0 | 26, 31, 55, 67, 21 | 0.12 |
+| Packed, and no zero-filling | 7.12 | 10.4 | 1.3 | 11, 10, 9, 9, 8 | 0.01 |
+| **Packed** | 6.88 | **9.9** | 1.2 | 14, 11, 8, 11, 7 | 0.01 |
+
+Packing ends the stalls at the start, and the p99 follows the probe. It does not prevent later stalls, as in the third run. On another machine, one packed run of 25 s had a p99 of 15.2 ms,
+and one with `--shared-cores` on this machine had 44 ms, with 21 ms for the probe. Zero-filling stays, because the median was higher without it.
+
+**With a calm disk, the p99 is still above 8.5 ms.** The slowest 1% then lose 1.0 to 2.0 ms to the write, and 1.0 to 2.5 ms to sending, beside a median of 6.5 to 6.9 ms.
+
+The host later took 3 to 15 cores, so the runs of `million`, `mission_mixed`, `backup_restore` and `payments_day` that followed say nothing about their bounds.
+**That run of `payments_day` failed its verification** at item 0 of a request, after latencies of up to 47 s and two view changes. The script cut off the rest of the message, and the failure was not reproduced.
+
+## Beside busy processes
+
+A [run](steady-checkpoints.md#a-third-machine-with-slow-phases) of `million` beside 32 busy loops had a p99 of 2.3 s, against 86 ms with `0230f188`. There are two effects.
+
+- **The harness starved its own generator,** which had a nice value of 10. With it, both releases had a p99 of 9 to 24 s, with or without pacing, and the stages showed over 95% of it before the submission. The generator now has the usual share.
+- **A regression remains.** With that fix in both and the files in memory, one pair had a p99 of 587 ms against 56 ms, with 0.54 and 0.25 cores of steal. Both served the whole rate, and only the new build ran with `--stages`.
+  Its slowest 1% lost 447 ms before the primary had them, 85 ms in the acknowledgement and 113 ms in the apply queue, and only 5 ms in admission. That points at starved event loops and apply threads, and not at a late checkpoint. The cause was not isolated.
+
+A pacer that reserves the previous checkpoint's busy time was tried only with the starved generator, so its gain is unknown.

@@ -23,7 +23,7 @@ In `mission` for 7 s, all three changes together had a p50 of 4.70, 4.74 and 4.7
 ## Decision
 
 The thread classes are kept. **They lower the p99 of `million` by about 0.6 ms, and that is a gain of the harness, not of the product.** They change nothing with `--shared-cores`, where the replicas would preempt those threads too.
-The generator now has a tenth of the usual share of a contended core, so a run beside other programs needs `--shared-cores`, as it did before. `generator_lateness` shows if it starved.
+The generator first had a tenth of the usual share of a contended core, and [starved beside busy processes](disk-stalls.md#beside-busy-processes). It now has the usual share, with the same time slice.
 
 Spinning removes the generator's lateness, but costs 0.2 cores, and gained nothing in `mission`. Confining the generator gained less than the classes. The two were not measured together under `million`.
 
@@ -33,5 +33,5 @@ The harness is part of the binary, and cannot drive replicas of another wire ver
 
 ```sh
 git checkout 0230f188
-git cherry-pick 22f6d0bd
+git cherry-pick 22f6d0bd a859483c
 ```

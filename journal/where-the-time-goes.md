@@ -2,6 +2,8 @@
 
 **A batch of `mission` takes 5.8 to 6.1 ms at the median, and the hardware's limit is 2.9 ms. The goals for the p99, 7 ms in `mission` and 10 ms in `million`, are missed:**
 they had 16 to 18 ms and 135 to 571 ms. Most of that tail is in log writes that stall on the one shared disk.
+[Its host limits the write rate](disk-stalls.md), which excludes 10 ms for `million`. With packed accounts, `mission` later had a p99 of 9.8 and 9.9 ms while the disk was calm.
+With [a disk for each replica](six-machines.md#mission-with-one-disk-for-each-replica), the write leaves the tail.
 
 ## Release 0.3.0
 
@@ -70,7 +72,7 @@ their sync marker, and 0.16 for 8,000 transfers at 20 ns. The median is 2.0 to 2
 
 1. **Stalls of log writes.** With a typical write and queue, the slowest 1% of `mission` would average 6.2 to 6.7 ms. This disk was worse than earlier ones for both builds: other machines gave a p99 of [7.8 to 8.0 ms](request-route.md#results)
    in `mission`, and [16 and 51 ms](steady-checkpoints.md) in `million`, with builds that had some of the changes. **These runs do not show whether the device or the product's pattern of writes causes the stalls,** because no probe ran beside them.
-   The five slowest episodes of each run of `mission` all began in the first 12 s, and 9 of those 15 in the first 2 s, so the writes that create the accounts are a suspect. In `million`, the suspect is the size of the log's ring of files. One disk for each replica is untested.
+   The five slowest episodes of each run of `mission` all began in the first 12 s, and 9 of those 15 in the first 2 s, so the writes that create the accounts are a suspect. [Later probes](disk-stalls.md) confirmed that, and ruled out the size of the log's ring of files.
 2. **The median of `mission` leaves only 1 ms below 7.** Sending takes 4.0 to 4.1 ms against 2.4, including the emulator, and the write takes 1.5 to 1.6 against 0.3.
 3. **The primary's event loop** uses 0.8 cores in `million`. It is [the next cause of the tail](core-placement.md#what-remains-without-a-disk): in memory, that load had a p99 of 10.1 ms, and `mission` 7.1, before the harness's change. [Later runs](commit-path-cost.md#the-event-loop) do not support that cause.
 
