@@ -1,0 +1,10 @@
+import json, sys
+r = json.load(open(sys.argv[1])); m = r.get("metrics", r)
+def find(key, node=r):
+    if isinstance(node, dict):
+        if key in node: return node[key]
+        return next((v for v in (find(key, c) for c in node.values()) if v is not None), None)
+show = lambda v: f"{v:.2f}" if isinstance(v, float) else str(v)
+print(" ".join(f"{k}={show(find(k))}" for k in "p50_ms p99_ms p999_ms throughput_ratio steal_cores view_changes checkpoints".split()))
+print("generator_p99", show(r["generator_lateness"]["p99_ms"]), "probe", r.get("disk_probe") and [r["disk_probe"][k] for k in ("p50_ms", "p99_ms")], "verified", r["verified"], "missed", [(e["key"], show(e["value"])) for e in r["expectations"] if not e["is_met"]], str(r["failures"])[:200])
+print("p99/s:", " ".join(f"{s.get('p99_ms') or 0:.0f}" for s in r["timeline"]))
