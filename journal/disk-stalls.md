@@ -9,7 +9,7 @@ The slowest 1% of `mission` and `million` [waited for log writes](where-the-time
 
 ## What the device does
 
-`perf` recorded every block request on a dedicated 32-vCPU machine, beside three probes of 4 KiB: a read, a write and a synced write.
+`perf` recorded every block request on a dedicated 32-vCPU machine, beside three probes of 4 KiB: a read, a write and a synced write. Commit `02faa9c4` has the scripts.
 
 | Run of `915c960b` | p50, p99 (ms) | p99 of the probes: read, write, synced write | Steal |
 |---|---|---|---|
