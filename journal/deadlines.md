@@ -30,7 +30,7 @@ One run each, on a host with a load average above 100.
 | Script | Before | Now |
 |---|---|---|
 | `retries_keep_cluster_overloaded.py` | 375 to 8,350 of 55,000 transfers/s, 40 s after the pause | 64,450/s, from 10 s after the pause |
-| `late_calls_are_executed.sh` | 17% and 26% of the executed transfers in time | 77%, with 32 unknown outcomes among 3,968 timeouts. That misses its bound of 90%. |
+| `late_calls_are_executed.sh` | 17% and 26% of the executed transfers in time | 77%, with 32 unknown outcomes among 3,968 timeouts. A second run had 71%. That misses its bound of 90%. |
 
 ## Limits
 

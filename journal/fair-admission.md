@@ -72,7 +72,7 @@ These runs of `bulk_load_delays_others.sh` alternated, with three replicas in me
 | None, beside those two | 157, 1,341; 86, 330 | 1,711,000; 2,542,000 |
 
 The first loses 42% of the throughput to the host's jitter, and the second 9% to 21%. But the second took a standing queue for the base in the simulator, where a small request then waited 66 to 102 ms instead of 51.
-The final rule has no smoothing, and moves the base halfway to each lower sample. It was not measured on real processes. Its factor comes from 18 variants in the simulator, so that test is no independent check:
+The final rule has no smoothing, and moves the base halfway to each lower sample. Its one run on real processes, on disk and at a load average of up to 146, had a regular p50 of 60 ms and a p99 of 539 ms, against 14 and 36, at 933,000 transfers/s. Its factor comes from 18 variants in the simulator, so that test is no independent check:
 
 | Factor of the base | Worst latency of a small request (ms), and batches of 400, for three rates of growth | The same if a smoothed latency must be late too |
 |---|---|---|

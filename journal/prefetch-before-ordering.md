@@ -55,3 +55,4 @@ The primary also still searches the filter on its apply thread for a batch of la
 
 Two runs of `old_retries_delay_others.sh` on a host with a load average near 100 had a regular p99 of 171 and 77 ms, beside controls of 78 and 68 ms. The changes were not measured separately.
 The cost: under the first [read budget](read-budget.md), none of the eight batches finished within the 8 s, where the cluster had served 20,000 ids/s.
+A third run, with the final budget at a load average of 146, had a p99 of 667 ms between controls of 164 and 68, and served 2,000 ids/s. Whether the host or the reads caused that is not known.
