@@ -35,8 +35,8 @@ impl<'a> OldLogReader<'a> {
         self.subscription.get_position().op
     }
 
-    /// Reads the next requests. A subscription reports a trim once the replicas that answer have trimmed, so each
-    /// member must confirm it. An op of `skipped_ops` is omitted only if no member returns it.
+    /// Reads the next requests. If the subscription fails, it asks each member, so that an error names the silent
+    /// one. An op of `skipped_ops` is omitted only if no member returns it.
     pub(super) async fn read_batch(&mut self) -> Result<LogBatch, LedgerError> {
         let (client, timeout) = (self.client, self.client.get_timeout());
         match read_with_timeout(&mut self.subscription, timeout).await {

@@ -87,6 +87,8 @@ const CASES: &[(&str, &str, &str, Expected)] = &[
     ("", "transfers --no-control-sum --decimals 2 --ignore-column memo", "from,to,amount,reference,memo\n1,2,1,234,567.89\n", Refused("its amount may be 1,234")),
     ("", "transfers --no-control-sum --decimals 2", "from,to,amount,reference\n1,2,1234,5600\n", Refused("its amount may be 1234,5600")),
     ("", "balances --against 1 --no-control-sum --decimals 2 --ignore-column memo", "account,balance,memo\n3,12,50-\n", Refused("its balance may be 12,50-")),
+    ("", "transfers --no-control-sum --ignore-column memo", "from,to,amount,memo\n1,2,500,rent\n1,3,1,234.56\n", Refused("its amount may be 1,234.56")),
+    ("", "transfers --no-control-sum --decimals 2 --ignore-column memo", "from,to,amount,memo\n1,3,1,234.567\n", Refused("its amount may be 1,234.567")),
     ("", "transfers --no-control-sum --assume-intact", "from,to,amount,code\n1,2,1,234\n", Paid([1, 0])),
     ("", "transfers --no-control-sum", "from,to,amount,code\n1,2,\"1\",234\n1,2,2, 234\n1,3,5,7\n1,3,1000,234\n", Paid([3, 1005])),
     ("", "transfers --no-control-sum", "from;to;amount;code\n1;2;1;234\n", Paid([1, 0])),

@@ -99,8 +99,11 @@ impl Notation {
     /// Returns whether `text` is an amount other than `amount` with any decimal mark that the file may have.
     pub(super) fn may_be_other_amount(self, text: &str, amount: i128) -> bool {
         self.iter_marks().any(|mark| {
-            let notation = Self { decimal_mark: Some(mark), ..self };
-            notation.parse_amount(text).is_ok_and(|other| other != amount)
+            match (Self { decimal_mark: Some(mark), ..self }).parse_amount(text) {
+                Ok(other) => other != amount,
+                // Any two whole numbers are one with a decimal comma, so only groups of thousands count without `decimals`.
+                Err(_) => mark == '.' && parse_number(text, mark).is_some(),
+            }
         })
     }
 
