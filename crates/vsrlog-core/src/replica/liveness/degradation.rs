@@ -47,7 +47,10 @@ impl Degradation {
             return;
         }
         self.evaluated_at = context.get_now();
-        let peer_count = context.consensus.get_membership().get_replication_quorum() - 1;
+        let membership = context.consensus.get_membership();
+        // A standby is no part of its own quorum. Otherwise that could lie within its zone, and lower the zone's minimum.
+        let is_voter = membership.get_voters().contains(context.id);
+        let peer_count = membership.get_replication_quorum() - usize::from(is_voter);
         self.round_trips = context.peers.compute_quorum_round_trips(peer_count);
         let max_score = interval * DEGRADED_SCORE_INTERVALS;
         // The queues of an overloaded primary would move to its successor. Its entries take far longer than heartbeats.
