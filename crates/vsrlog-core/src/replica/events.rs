@@ -262,7 +262,7 @@ impl Replica {
     }
 
     /// Returns the last request if the shutdown has ended the quorum, and its checkpoint has timed out. A changed
-    /// executable then waits for `keep-state`.
+    /// executable then needs the operator's consent.
     pub fn find_unsaved_shutdown_op(&self) -> Option<OpNumber> {
         self.state.find_unsaved_shutdown_op(&create_context!(self))
     }

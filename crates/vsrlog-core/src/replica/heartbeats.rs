@@ -2,7 +2,8 @@
 //! decides when heartbeats leave.
 
 use vsrlog_format::message::{Heartbeat, Payload, Role};
-use vsrlog_format::types::{BootId, OpNumber, ReplicaId, ReplicaSet, View};
+use vsrlog_format::types::{BootId, ReplicaId, ReplicaSet, View};
+use vsrlog_format::verdict::Verdict;
 
 use crate::replica::Replica;
 use crate::replica::action::TraceEvent;
@@ -10,10 +11,12 @@ use crate::replica::context::create_context;
 use crate::replica::liveness::heartbeat::HeartbeatRound;
 
 impl Replica {
-    /// Returns the number of other members whose last heartbeat said that the log certifies other results than theirs.
+    /// Returns the number of other members whose last heartbeat said that a majority has outvoted their state.
     pub fn count_outvoted_peers(&self) -> usize {
-        let heartbeats = self.peers.iter_last_heartbeats();
-        heartbeats.filter(|(_, heartbeat)| heartbeat.results.refuted_op > OpNumber(0)).count()
+        let verdicts = self.peers.iter_last_heartbeats().map(|(_, heartbeat)| heartbeat.verdict);
+        verdicts
+            .filter(|record| matches!(record.find_verdict(), Some(Verdict::Outvoted { .. })))
+            .count()
     }
 
     /// Takes a report that the process of `boot_id` has ended, which counts like a timeout. A wrong report costs at
@@ -62,7 +65,7 @@ impl Replica {
             role: self.consensus.get_role(),
             is_urgent: self.heartbeats.is_urgent(&create_context!(self))
                 || self.liveness.get_election().is_complaining()
-                || self.state.get_results().is_refuted()
+                || self.state.get_determinism().is_outvoted()
                 || self.consensus.find_view_start().is_none(),
             is_active: self.heartbeats.is_active(&create_context!(self)),
             is_serving: self.is_serving(),
@@ -85,6 +88,8 @@ impl Replica {
         self.heartbeats.update_urgency(&create_context!(self));
         self.state.update_peer_limits(&create_context!(self));
         let description = self.describe_self();
+        self.state.compare_results(&create_context!(self), self.id, &description);
+        self.advance_verdict();
         let HeartbeatRound { sent_at, is_for_all, idle_since } =
             self.heartbeats.begin_round(&create_context!(self), description);
         match idle_since {
@@ -114,6 +119,8 @@ impl Replica {
                     start_time: self.clock.get_start_time(),
                     steady_time,
                     round_trips: self.liveness.get_quorum_round_trips(),
+                    replay: (self.state.get_replay_check())
+                        .add_echo(description.replay, self.peers.find_heartbeat(replica)),
                     ..description
                 };
                 self.send_to_replica(replica, Payload::Heartbeat(Box::new(heartbeat)));
@@ -145,7 +152,8 @@ impl Replica {
         if heartbeat.role == Role::Primary && heartbeat.is_complaining {
             self.actions.request_heartbeat();
         }
-        self.state.get_results_mut().record_heartbeat(sender, heartbeat);
+        self.state.compare_results(&create_context!(self), sender, heartbeat);
+        self.advance_verdict();
         if let Some(silence) =
             self.liveness.take_false_suspicion(&create_context!(self), sender, heartbeat.boot_id)
             && self.peers.record_false_suspicion(self.get_now(), silence)

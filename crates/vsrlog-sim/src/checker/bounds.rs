@@ -149,7 +149,6 @@ pub(crate) fn is_exempt_from_limits(kind: EntryKind) -> bool {
             | EntryKind::Reconfigure
             | EntryKind::EpochStart
             | EntryKind::TimeStep
-            | EntryKind::Digest
     )
 }
 

@@ -79,8 +79,7 @@ fn start_cluster() -> (TestCluster<Counter>, Arc<JobControl>) {
 async fn blocked_jobs_delay_neither_requests_nor_the_reads_of_another_client() {
     let (cluster, control) = start_cluster();
     let client = cluster.connect_client().await.unwrap();
-    // The reply follows the entry with its digest.
-    let first_op = client.submit("").await.unwrap().op + 1;
+    let first_op = client.submit("").await.unwrap().op;
     let reads: Vec<_> = (0..20).map(|_| client.read("block")).collect();
     wait_until("4 jobs run", || control.started_count.load(Ordering::Relaxed) >= 4).await;
 

@@ -15,7 +15,8 @@
 use std::time::Duration;
 
 use vsrlog_format::message::{
-    CLIENT, EntryPoints, Heartbeat, Payload, RecoveryState, ViewChangeReason, ViewNotification,
+    CLIENT, EntryPoints, Heartbeat, Payload, RecoveryState, ReplayStage, ViewChangeReason,
+    ViewNotification,
 };
 use vsrlog_format::quorum::MAX_REPLICA_COUNT;
 use vsrlog_format::types::{ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, View};
@@ -103,7 +104,7 @@ impl Recommendation {
             .filter(|(_, heartbeat)| heartbeat.recovery_state == RecoveryState::Verified);
         let refusing = heartbeats
             .clone()
-            .filter(|(_, heartbeat)| state.get_results().is_sender_refusing(heartbeat));
+            .filter(|(_, heartbeat)| state.get_determinism().is_sender_refusing(heartbeat));
         let refusing: ReplicaSet = refusing.map(|(replica, _)| replica).collect();
         let backlogged = heartbeats.clone().filter(|(_, heartbeat)| heartbeat.is_backlogged);
         let backlogged: ReplicaSet = backlogged.map(|(replica, _)| replica).collect();
@@ -114,10 +115,10 @@ impl Recommendation {
         ops.sort_unstable();
         let median_op = ops[ops.len() / 2];
         // The primary measures the lag, because a replica that receives nothing does not know of its own.
-        for (replica, &Heartbeat { processed_op, is_lagging, is_degraded, results, .. }) in
+        for (replica, &Heartbeat { processed_op, is_lagging, is_degraded, replay, .. }) in
             heartbeats
         {
-            if results.is_replaying {
+            if replay.stage != ReplayStage::Finished {
                 continue;
             }
             let mark = &mut records[replica.to_index()].lag_mark;
