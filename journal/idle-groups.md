@@ -41,4 +41,19 @@ In a development build on an overloaded machine, the timers alone lowered an idl
 With 400 groups it had 26 descriptors, 109 to 115 MiB of memory and 343 MiB of disk. A further group thus takes 0.52 MiB of disk, and 215 KiB of memory, which **misses** the goal.
 The example now spreads the first primaries over the nodes, so a kill causes a third of the elections that it caused in the earlier runs.
 
-Not measured on a quiet machine: the processor time and the pause with 1,000 groups, and the throughput of 48. Nothing was changed for the latter except the size of segments, and the disk's rate of syncs still limits it.
+## Results
+
+One run of each column at `4a5ab812`, in a release build without LTO on a dedicated 32-vCPU machine, with 5 s of steal in 173 s. All records were verified. The earlier figures are from another sandbox, where one group
+reached less than half as much, so the gains in throughput are not attributable to these changes. The changes were not measured singly there.
+
+| | Earlier | Now | Goal |
+|---|---|---|---|
+| Idle cores with 1,000 groups | 0.78–0.85 | 0.39, 0.40, 0.44 | 0.4, **missed** on one of three nodes |
+| Cores soon after a request to each | 0.78–0.85 | 0.63–0.68 | |
+| Descriptors | 6,024 | 24 | 1,024 |
+| Memory (MiB) | 289–293 | 209–218 | 195, **missed** |
+| Disk (MiB) | 14,023 | 655 | 2,000 |
+| All serve after a kill (ms), with 1, 48 and 1,000 groups | | 91, 122, 648 | 250, **missed** with 1,000 |
+| Records/s of 48 busy groups, and of one | 368,000 and 1,183,000 | 831,000 and 2,581,000 | Equal, **missed** |
+
+The time after a kill includes one append to each group, which alone takes 180 ms for 1,000 groups at 5,600 commits/s. It and the throughput of 48 groups probably need the shared journal, because each group syncs its own files.
