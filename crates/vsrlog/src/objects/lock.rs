@@ -40,6 +40,7 @@ impl WriterLock {
             };
         }
         let Some(lease) = Lease::acquire(storage)?.map(Arc::new) else { return Ok(None) };
+        storage.lease.get_or_init(|| Arc::downgrade(&lease));
         let ((stop_sender, stop_signal), renewed) = (crossbeam_channel::bounded(0), lease.clone());
         let thread = std::thread::Builder::new().name("vsr-lease".to_owned()).spawn(move || {
             while stop_signal.recv_timeout(RENEWAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
@@ -80,12 +81,19 @@ pub(crate) struct Lease {
     holder_id: String,
     /// Orders the renewals of this holder.
     renewal_mutex: Mutex<()>,
+    /// When the last successful write of the lease began.
+    renewal_time: Mutex<Instant>,
 }
 
 impl Lease {
     fn acquire(storage: &Arc<ObjectStorage>) -> Result<Option<Self>, ObjectError> {
         let holder_id = format!("{:032x}", rand::random::<u128>());
-        let lease = Self { storage: Arc::clone(storage), holder_id, renewal_mutex: Mutex::new(()) };
+        let lease = Self {
+            storage: Arc::clone(storage),
+            holder_id,
+            renewal_mutex: Mutex::new(()),
+            renewal_time: Mutex::new(Instant::now()),
+        };
         let (first, start_time) = (lease.read_version()?, Instant::now());
         let mut current = first.clone();
         if first.is_some() {
@@ -99,6 +107,12 @@ impl Lease {
             }
         }
         Ok(lease.write_version(current.map(|(version, _)| version))?.then_some(lease))
+    }
+
+    /// Returns whether the lease is held for a while yet. It sends a request only if the renewals have stalled.
+    pub(super) fn is_current(&self) -> Result<bool, ObjectError> {
+        let renewal_time = *self.renewal_time.lock().unwrap_or_else(PoisonError::into_inner);
+        Ok(renewal_time.elapsed() < EXPIRY / 2 || self.renew()?)
     }
 
     /// The version is read first, because a renewal whose answer was lost may have changed it.
@@ -120,8 +134,12 @@ impl Lease {
     fn write_version(&self, expected: Option<UpdateVersion>) -> Result<bool, ObjectError> {
         // An entity tag is a hash of the content, so each version needs its own.
         let content = format!("{} {:016x}\n", self.holder_id, rand::random::<u64>());
+        let start_time = Instant::now();
         let is_written =
             self.storage.write_if_unchanged(WriterLock::NAME, content.into(), expected)?;
+        if is_written {
+            *self.renewal_time.lock().unwrap_or_else(PoisonError::into_inner) = start_time;
+        }
         // The retry of a write that succeeded fails its condition.
         Ok(is_written || self.read_version()?.is_some_and(|(_, is_own)| is_own))
     }

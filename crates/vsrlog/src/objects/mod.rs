@@ -18,7 +18,7 @@ mod tests;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -78,6 +78,8 @@ pub(crate) struct ObjectStorage {
     backend: Backend,
     /// The directory that a writer has locked or pinned. Every later call must act on that one.
     locked_root: OnceLock<RootIdentity>,
+    /// The lease that a writer has acquired.
+    lease: OnceLock<Weak<lock::Lease>>,
     retry_timeout: Duration,
     /// Whether any call has succeeded.
     has_succeeded: AtomicBool,
@@ -140,6 +142,7 @@ impl ObjectStorage {
             location: location.clone(),
             backend,
             locked_root: OnceLock::new(),
+            lease: OnceLock::new(),
             retry_timeout: RETRY_TIMEOUT,
             has_succeeded: AtomicBool::new(false),
             handle: runtime.handle().clone(),
@@ -189,10 +192,18 @@ impl ObjectStorage {
         })
     }
 
-    /// Creates or replaces an object.
+    /// Creates or replaces an object. Retries can outlast a lease, so no attempt begins after its loss.
     pub(crate) fn write_object(&self, name: &str, bytes: Bytes) -> Result<(), ObjectError> {
-        self.run_call("write", name, TIMEOUT, |store, path| async move {
-            store.put(&path, bytes.into()).await.map(drop)
+        self.retry_transient_errors(|| {
+            if let Some(lease) = self.lease.get().and_then(Weak::upgrade)
+                && !lease.is_current()?
+            {
+                return Err(self.create_error("write", name, "another process has taken the lock"));
+            }
+            let bytes = bytes.clone();
+            Ok(self.run_attempt("write", name, TIMEOUT, |store, path| async move {
+                store.put(&path, bytes.into()).await.map(drop)
+            }))
         })
     }
 
