@@ -287,8 +287,8 @@ replica stops, so both remain known issues. Promise 5 had lost its bound of 3 ms
 
 ## Checks that import jobs have changed
 
-- The cases of split amounts pass only with the intact file's `--control-sum`, which the command now requires. With `--no-control-sum`, a split that keeps the field count is paid.
-  Release `0230f188` refused the eight that were tried, without a sum.
+- The finders' cases of split amounts pass the intact file's `--control-sum`, which the command now requires. Release `0230f188` refused the eight that were tried, without a sum.
+  With `--no-control-sum`, such a split was paid at first. It is now refused, which six further cases check.
 - A later file no longer takes over from a running import. It is refused until `import cancel`, so the checks of files-2, clients2-1, clients3x-3 and break3-clients-4 cancel first, and use only transfers.
 - Files of balances no longer share a name, so the checks of break2-clients-3, break3-clients-5 and break6-import-3 give each file its own.
 - Removing a failed row is refused, so the check of break6-import-5 passes `--skip-line`. A row that failed with `duplicate_reference` can be neither removed nor skipped.
@@ -313,3 +313,46 @@ underestimate of 55% instead of 30%. Segments of 8 MiB should restore the margin
 - Seed 4798 of the fixed range fails with "no progress". Its last states resemble those of seed 22984, but it is not diagnosed. The test expects exactly that failure.
 - Seeds 3539, 20913 and 22984 pass, because their schedules changed. Their bugs are not fixed. The three tests that expected them to fail are deleted, so
   the two bugs beside a later, damaged checkpoint have no test. They need new seeds or cluster tests.
+
+## The other checks that changed after `0230f188`
+
+An independent reader (a model) compared `0b2a73ff` with `0230f188`, by reading only. No test or planted bug was run, so "as strict" describes the assertions and their triggers.
+
+### Weaker
+
+| Check | What it no longer covers |
+|---|---|
+| `import_fault_checker.py`, deleted | It ran concurrent imports and holds while replicas were killed and paused, and detected rows out of order. `import_model.rs` has one replica, which it never kills, and no holds. `jobs.rs` has no processes, and one other test kills all replicas once. **No random check combines imports with a failover.** The script was not in `list.tsv`. |
+| `import_history_checker.py`, deleted | `import_model.rs` has its corrections, clocks and deletions, but no freezes. |
+| `old_import_is_paid_again_after_reset.py`, deleted | `import_that_release_0_2_0_began_pays_nothing_twice` has the reset, but computes the old ids itself instead of running 0.2.0. The script was not in `list.tsv`. Two other scripts still run that release's import, without a reset. |
+| files-15, deleted | Its replacement reaches the memory limit during the upload, and no longer while rows execute. That suffices only as long as a committed job cannot reach the limit, which was not verified. |
+| break3-replay-6 and break-restore-4 | They pass without their triggers, which need two releases in one cluster. Both stop the old release in order, so the new one replays none of its requests. The second was a known issue, and does not read the limit that 0.2.0 set. |
+| break3-replay-2 | Three of its five cases mixed releases, and are gone. `transfer` no longer mixes them, and `restart` is new. Justified, because such a cluster is refused. |
+| `has_handed_over` in the simulator's `degradation.rs` | It also excuses a view change for `PrimaryDegraded`. Justified like J48: that handover counts as `YieldedForDistance`, which was excused already. |
+| `request_is_ordered_although_every_prefetch_hangs` | Its replacement requires the opposite: the request waits while the reads of all replicas hang. It adds that other sessions commit, and that a primary hands over if only its own reads hang. |
+| The load and checker in `reproductions/checker/` | No transfer may overdraw a credit limit any more, because only accounts with a debit limit have `accepts_overdraft`. The refusal without consent is new. Timelines are removed before recording, so no run checks them. |
+
+### As strict
+
+| Check | Why |
+|---|---|
+| The 14 files of the simulator's `checker/` | Only imports and one constructor call changed, and two expected messages gained a checksum. |
+| The other 16 files of `driver/` | Imports, one comment, the classes of four new messages, and the new fault `CrashNotice`. That fault changes the [schedules](#seeds-whose-schedules-have-changed). |
+| Planted bugs | None is deleted, and 42 are new. The changed patches make the same mistakes in moved code, and all apply. |
+| The deleted scripts and tests for refused or accepted files | `import_files.rs` has cases under the bugs' ids, and also requires that a refusal writes nothing. The cases for intact files now pass `--ignore-column` and a control sum, as the command requires. |
+| `split_amount_corpus.py`, deleted | It only compared two builds. `damaged_file_is_refused_or_has_the_same_rows` needs no second build. |
+| The deleted scripts and tests for repetitions | `import_repetitions.rs`, `import_model.rs` and `import.rs` have their triggers, with the [exceptions above](#checks-that-import-jobs-have-changed). files-9 now also requires that every valid row is paid. |
+| The changed scripts of `files/` and `restore/` | They pass the new options. Three also check more: an exit code, the payment of the unpaid row, and the advice `--literal-references`. The two corrections after a reset begin with the command of `0230f188`, as they did then. |
+| The three changed scripts of `writer/`, and those of `clients/`, `ledger/` and `backup/` | They resume from a whole position or omit the new field, with the same assertions. So does `lookup_misses_imported_transfers.py`. |
+| `reply_shapes_diverge.py`, `states_in_another_order_are_not_detected.py` | A parameter and a crate's name changed. |
+| break-restore-2 | Release 0.2.0 must now refuse the restored cluster, and the balance is compared. |
+| break-restore-3, operator2-1, break2-keys-2, break2-keys-5, break3-keys-3 | They upgrade in one stop, with the same final assertions. Whether the original bugs would still fail them was not established. |
+| Tests of scattered old ids, duplicate chunks, client copies, upgrades of the ledger's model, the reply before an oversized one, fixed bytes, and floods | They are renamed or rewritten for the new mechanism. The first two now allow no read and no duplicate, and the expected failure for a checkpoint without a value is a passing case. |
+| `op_of_another_restore_is_refused_although_the_random_gaps_are_close` | It was an expected failure. `positions/histories.rs` has the case. |
+| The tests of `rollback_check.rs`, `affinity.rs` and `may_contain_expected_position` | Their code is deleted. Timelines and thread placement have their own tests. |
+
+### Not reached
+
+- Tests that kept their names while their bodies or helpers changed, outside the simulator's `checker/`, `driver/` and `seeds.rs`. Only the 55 test names that disappeared were traced.
+- The Python, Go, Java and C tests.
+- A comparison of each input. 65 scripts of `files/` are deleted, of which five were read whole. The others were matched with their replacements by bug id or name.
