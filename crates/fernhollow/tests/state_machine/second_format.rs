@@ -20,6 +20,8 @@ const LATER_FORMAT_TESTS: &[&str] = &[
     "deletion::unfinished_deletion_finds_its_transfer_after_a_later_one_has_freed_it",
     "deletion::deletion_of_a_whole_chunk_finds_its_transfer_without_the_archive",
     "deletion::only_the_latest_deletion_results_are_kept",
+    "history::last_deleted_transfer_outlives_its_record_and_later_deletions",
+    "history::time_boundary_ignores_a_deleted_write_without_transfers",
     "window::current_id_is_accepted_at_the_time_of_an_archived_future_id",
 ];
 
