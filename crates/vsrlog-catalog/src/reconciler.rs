@@ -111,6 +111,11 @@ impl Reconciler {
         self.generation = if is_rolled_back { 0 } else { assignments.generation };
         for group in assignments.groups {
             let group_id = group.route.group_id;
+            // After such a rollback, the saved record is the current one.
+            let saved_generation = self.groups.get(&group_id).map(|saved| saved.route.generation);
+            if saved_generation > Some(group.route.generation) && !group.is_catalog() {
+                continue;
+            }
             if !group.is_forming() {
                 self.formatted_ids.remove(&group_id);
             }

@@ -90,6 +90,22 @@ async fn attempt_action(
             };
             return run_blocking(move || {
                 if action == Action::Delete {
+                    // Either the directory or the catalog is an old copy, and the ids do not show which.
+                    let member = route.find_member(context.id);
+                    if let Some((member, stored_id)) =
+                        member.zip(context.directories.read_replica_id(group_id))
+                        && member.replica != stored_id
+                    {
+                        let path = (context.directories.preserve_directory(group_id))
+                            .map_err(|error| error.to_string())?;
+                        tracing::warn!(
+                            group = route.name,
+                            "the directory has replica {stored_id}, and the catalog expects {}; it is kept as {}",
+                            member.replica,
+                            path.display()
+                        );
+                        return Ok(Outcome::Deleted);
+                    }
                     context
                         .directories
                         .delete_directory(group_id)

@@ -101,6 +101,16 @@ impl GroupDirectories {
         fs::remove_dir_all(deleted_path)
     }
 
+    /// Moves the group's directory beside `groups/`, where it stays until an operator deletes it. Returns its new path.
+    pub(super) fn preserve_directory(&self, group_id: ClusterId) -> io::Result<PathBuf> {
+        let name = format!("replaced-{group_id}-{:016x}", rand::random::<u64>());
+        let new_path = self.parent_path.with_file_name(name);
+        fs::rename(self.get_path(group_id), &new_path)?;
+        sync_directory(&self.parent_path.with_file_name("."))?;
+        sync_directory(&self.parent_path)?;
+        Ok(new_path)
+    }
+
     /// Removes what interrupted creations and deletions have left. None may be in progress.
     pub(super) fn remove_incomplete_directories(&self) -> io::Result<()> {
         if !self.parent_path.try_exists()? {
