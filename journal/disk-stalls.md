@@ -72,8 +72,8 @@ and one with `--shared-cores` on this machine had 44 ms, with 21 ms for the prob
 **With a calm disk, the p99 is still above 8.5 ms.** The slowest 1% then lose 1.0 to 2.0 ms to the write, and 1.0 to 2.5 ms to sending, beside a median of 6.5 to 6.9 ms.
 
 The host later took 3 to 15 cores, so the runs of `million`, `mission_mixed`, `backup_restore` and `payments_day` that followed say nothing about their bounds.
-**That run of `payments_day` failed its verification** at item 0 of a request, after latencies of up to 47 s and two view changes. The script cut off the rest of the message, and the failure was not reproduced.
-The verifier is the likely cause: `replay.rs` takes log time for running time, which differ after that run's 9.3 s without replies. It then expects `pending_not_open` for a late post of a hold that is still open.
+**That run of `payments_day` failed its verification** at item 0 of a request, after latencies of up to 47 s and two view changes. The script cut off the rest of the message.
+The likely cause is [a bug of the verifier](bugs/verifier-uses-log-time-for-holds.md), which took log time for running time. The two differed after that run's 9.3 s without replies.
 
 ## Beside busy processes
 

@@ -11,6 +11,7 @@ use vsrlog_format::entry::{Entry, EntryKind};
 
 use super::VerificationError;
 use super::content::{decode_batch, describe_batch};
+use super::running_time::Jump;
 use crate::records::{Acknowledgement, Batch, ClientHistory, Outcome, RequestId, Write};
 
 /// The histories of all clients, and the function that generates their batches.
@@ -34,6 +35,8 @@ impl<'a, D> History<'a, D> {
 pub(super) struct ExecutedWrite<'a> {
     pub(super) op: u64,
     pub(super) timestamp_ns: u64,
+    /// Those in the retained log since the previous write.
+    pub(super) jumps: Box<[Jump]>,
     /// `None` if the op is trimmed.
     pub(super) session: Option<u64>,
     pub(super) request: RequestId,
@@ -74,6 +77,8 @@ pub(super) struct Matcher<'a, D> {
     acknowledged: Vec<(u64, RequestId)>,
     head_op: u64,
     last_timestamp_ns: u64,
+    /// Those since the last write.
+    jumps: Vec<Jump>,
     unknown_by_content_hash: HashMap<u64, Candidates>,
 }
 
@@ -91,6 +96,7 @@ impl<'a, D> Matcher<'a, D> {
             acknowledged: Vec::new(),
             head_op,
             last_timestamp_ns: 0,
+            jumps: Vec::new(),
             unknown_by_content_hash: HashMap::default(),
         };
         for (client, client_history) in (0..).zip(history.clients) {
@@ -148,6 +154,11 @@ impl<'a, D> Matcher<'a, D> {
         self.unknown_by_content_hash.values().flat_map(|group| &group.unmatched).min().copied()
     }
 
+    /// Removes and returns the jumps since the last write.
+    pub(super) fn take_jumps(&mut self) -> Box<[Jump]> {
+        std::mem::take(&mut self.jumps).into()
+    }
+
     fn match_trimmed_op(
         &mut self,
         op: u64,
@@ -165,7 +176,11 @@ impl<'a, D> Matcher<'a, D> {
     ) -> Result<Option<MatchedWrite<'a>>, VerificationError> {
         let header = entry.get_header();
         let (op, timestamp_ns) = (header.op.0, header.timestamp.0);
+        let parent_ns = self.last_timestamp_ns;
         self.check_timestamp(op, timestamp_ns)?;
+        if matches!(header.kind, EntryKind::ViewStart | EntryKind::TimeStep) {
+            self.jumps.push(Jump { op, duration_ns: timestamp_ns - parent_ns });
+        }
         if header.kind != EntryKind::Request {
             return self.check_not_acknowledged(op).map(|()| None);
         }
@@ -177,7 +192,13 @@ impl<'a, D> Matcher<'a, D> {
             VerificationError::UnexpectedRequest { op, content: describe_batch(&batch) }
         })?;
         let (session, write) = (Some(header.session.0), self.create_write(op, request));
-        let write = ExecutedWrite { timestamp_ns, session, is_ambiguous, ..write };
+        let write = ExecutedWrite {
+            timestamp_ns,
+            jumps: self.take_jumps(),
+            session,
+            is_ambiguous,
+            ..write
+        };
         Ok(Some(MatchedWrite { write, logged: Some(batch) }))
     }
 
@@ -191,6 +212,7 @@ impl<'a, D> Matcher<'a, D> {
         ExecutedWrite {
             op,
             timestamp_ns,
+            jumps: Box::default(),
             session,
             request,
             is_ambiguous,

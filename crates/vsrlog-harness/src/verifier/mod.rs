@@ -22,6 +22,7 @@ mod matching;
 mod order;
 mod reference;
 mod replay;
+mod running_time;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -93,7 +94,7 @@ pub fn verify_run<D: Sync, E: Display>(
     let mut matcher = Matcher::new(history, head.head_op)?;
     let mut ids = IdWindow::create_for_client(local_budget_mib);
     let balances = Balances::with_capacity(head.summary.account_count as usize);
-    let mut replay = Replay::new(clients, replicas, balances, &list_read_ids);
+    let mut replay = Replay::new(clients, replicas, trimmed_op, balances, &list_read_ids);
     let content_thread_count =
         thread::available_parallelism().map_or(1, usize::from).min(MAX_CONTENT_THREAD_COUNT);
     let result = thread::scope(|scope| {
@@ -112,6 +113,7 @@ pub fn verify_run<D: Sync, E: Display>(
         // The threads have seen only the ops before a violation in the log, so theirs comes first.
         join_thread(replay_thread).and(log_result)
     });
+    replay.add_jumps(&matcher.take_jumps());
     let result = result.and_then(|()| replay.check_final_state(&ids, head.head_op, replicas));
     result.map_err(|error| match matcher.find_unmatched_unknown() {
         Some(request) if trimmed_op > 0 && error.depends_on_earlier_writes() => {

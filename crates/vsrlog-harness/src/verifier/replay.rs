@@ -7,6 +7,7 @@ use super::content::describe_item;
 use super::matching::ExecutedWrite;
 use super::order::OrderChecker;
 use super::reference::{Balances, IdClass, IdWindow, PREFETCH_ITEM_COUNT};
+use super::running_time::{Jump, RunningClock};
 use super::{VerificationError, VerificationReport};
 use crate::records::{
     AccountLookup, AccountResult, Batch, ClientHistory, Decision, Expiry, Read, ReadQuery,
@@ -24,6 +25,7 @@ pub(super) fn list_first_transfers<'a>(
 pub(super) struct Replay<'a> {
     balances: Balances,
     order: OrderChecker,
+    clock: RunningClock,
     /// The first decision on each id that a replica was asked for.
     looked_up_transfers: HashMap<u128, TransferState>,
     /// All reads with their clients' indexes, by op number.
@@ -40,6 +42,7 @@ impl<'a> Replay<'a> {
     pub(super) fn new<D>(
         clients: &'a [ClientHistory<D>],
         replicas: &[ReplicaState],
+        trimmed_op: u64,
         mut balances: Balances,
         list_read_ids: &'a (dyn Fn(u64) -> Vec<u128> + Sync),
     ) -> Self {
@@ -63,6 +66,7 @@ impl<'a> Replay<'a> {
             balances,
             looked_up_transfers: lookups.map(|&(id, _)| (id, TransferState::NotFound)).collect(),
             order: OrderChecker::default(),
+            clock: RunningClock::new(trimmed_op),
             reads,
             list_read_ids,
             expiries,
@@ -70,6 +74,10 @@ impl<'a> Replay<'a> {
             expected_codes: Vec::new(),
             report: VerificationReport::default(),
         }
+    }
+
+    pub(super) fn add_jumps(&mut self, jumps: &[Jump]) {
+        self.clock.add_jumps(jumps);
     }
 
     /// Applies and checks `writes`, which have one of `classes` per transfer.
@@ -96,11 +104,17 @@ impl<'a> Replay<'a> {
         batch: &Batch,
         classes: &[IdClass],
     ) -> Result<(), VerificationError> {
+        self.add_jumps(&write.jumps);
         self.replay_expiries(write.op - 1)?;
         self.order.check_write(write)?;
         self.expected_codes.clear();
-        // The history has no running time. Log time is never behind it, and differs only by outages.
-        self.balances.set_running_time(write.timestamp_ns);
+        self.balances.set_running_time(self.clock.advance_to_op(write.op, write.timestamp_ns));
+        let actual_codes = write.reply.map_or(&[][..], |(_, codes)| codes);
+        for (transfer, &code) in batch.get_transfers().iter().zip(actual_codes) {
+            if code == TransferResult::PendingNotOpen as u8 {
+                self.balances.resolve_uncertain_deadline(transfer.pending_id);
+            }
+        }
         self.balances.apply_batch(batch, classes, &mut self.expected_codes);
         for (index, (transfer, class)) in batch.get_transfers().iter().zip(classes).enumerate() {
             if let Some(state) = self.looked_up_transfers.get_mut(&transfer.id)
@@ -117,7 +131,7 @@ impl<'a> Replay<'a> {
                 });
             }
         }
-        let Some((acknowledgement, actual_codes)) = write.reply else {
+        let Some((acknowledgement, _)) = write.reply else {
             self.report.unacknowledged_request_count += 1;
             return Ok(());
         };
@@ -140,6 +154,8 @@ impl<'a> Replay<'a> {
         {
             self.check_reads(expiry.op - 1)?;
             self.expiries = later;
+            self.balances
+                .set_running_time(self.clock.advance_to_op(expiry.op, expiry.timestamp_ns));
             if !self.balances.apply_expiry(expiry) {
                 return Err(VerificationError::InvalidExpiry { expiry: *expiry });
             }

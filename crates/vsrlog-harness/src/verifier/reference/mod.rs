@@ -49,7 +49,7 @@ impl ReferenceLedger {
 
     /// Sets the cluster's running time for the following calls.
     pub fn set_running_time(&mut self, running_time_ns: u64) {
-        self.balances.set_running_time(running_time_ns);
+        self.balances.tables.running_time_ns = running_time_ns;
     }
 
     /// Sets the sender of the following requests.

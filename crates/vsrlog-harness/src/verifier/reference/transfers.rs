@@ -9,6 +9,7 @@ use crate::records::{
     Account, AccountControls, AccountState, Expiry, STATEMENT_ROW_COUNT, StatementRow, TableLimits,
     Transfer, TransferResult,
 };
+use crate::verifier::running_time::RunningTime;
 
 const SECOND_NS: u64 = 1_000_000_000;
 const MAX_EXPIRY_COUNT: usize = 8_000;
@@ -18,11 +19,15 @@ pub(super) struct Hold {
     /// The pending transfer, with the remaining amount.
     pub(super) transfer: Transfer,
     deadline_ns: u64,
+    /// That of [`Tables`] when the hold was opened.
+    uncertain_ns: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Tables {
     pub(super) running_time_ns: u64,
+    /// The log time that `running_time_ns` omits although it may be running time. See [`RunningTime`].
+    uncertain_ns: u64,
     pub(super) limits: TableLimits,
     pub(super) holds: HashMap<u128, Hold>,
     /// The pending debits and credits, and the controls, by account id.
@@ -45,6 +50,11 @@ pub(super) struct Change {
 }
 
 impl Tables {
+    fn may_have_reached_deadline(&self, hold: &Hold) -> bool {
+        hold.deadline_ns
+            <= self.running_time_ns.saturating_add(self.uncertain_ns - hold.uncertain_ns)
+    }
+
     pub(super) fn forget_old_references(&mut self) {
         let (now_s, age_s) = (self.running_time_ns / SECOND_NS, self.limits.reference_age_s);
         let is_old =
@@ -140,18 +150,29 @@ fn check_limits(
 }
 
 impl Balances {
-    pub(in crate::verifier) fn set_running_time(&mut self, running_time_ns: u64) {
-        self.tables.running_time_ns = running_time_ns;
+    pub(in crate::verifier) fn set_running_time(&mut self, time: RunningTime) {
+        (self.tables.running_time_ns, self.tables.uncertain_ns) = (time.min_ns, time.uncertain_ns);
+    }
+
+    /// Treats the deadline of `hold_id` as reached from now on, if the bounds of the running time allow that.
+    pub(in crate::verifier) fn resolve_uncertain_deadline(&mut self, hold_id: u128) {
+        let tables = &mut self.tables;
+        if let Some(&hold) = tables.holds.get(&hold_id)
+            && tables.may_have_reached_deadline(&hold)
+        {
+            let deadline_ns = hold.deadline_ns.min(tables.running_time_ns);
+            tables.holds.insert(hold_id, Hold { deadline_ns, ..hold });
+        }
     }
 
     /// Releases the hold of `expiry`, or else returns false because that is not correct.
     pub(in crate::verifier) fn apply_expiry(&mut self, expiry: &Expiry) -> bool {
-        let Some(Hold { transfer, deadline_ns }) = self.tables.replace_hold(expiry.hold_id, None)
+        let Some(hold @ Hold { transfer, .. }) = self.tables.replace_hold(expiry.hold_id, None)
         else {
             return false;
         };
         self.add_statement_rows(expiry.id, [transfer.debit_account_id, transfer.credit_account_id]);
-        deadline_ns <= expiry.timestamp_ns && transfer.amount == expiry.amount
+        self.tables.may_have_reached_deadline(&hold) && transfer.amount == expiry.amount
     }
 
     pub(in crate::verifier) fn find_open_hold(&self) -> Option<u128> {
@@ -289,7 +310,10 @@ impl Balances {
                     timeout_s => tables.running_time_ns + timeout_s * SECOND_NS,
                 };
                 let transfer = Transfer { amount: amount as u64, ..*transfer };
-                Some((transfer.id, Some(Hold { transfer, deadline_ns })))
+                Some((
+                    transfer.id,
+                    Some(Hold { transfer, deadline_ns, uncertain_ns: tables.uncertain_ns }),
+                ))
             }
             None => None,
         };

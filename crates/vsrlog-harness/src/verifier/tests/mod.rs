@@ -258,6 +258,7 @@ macro_rules! assert_rejected {
 }
 
 mod payments;
+mod running_time;
 mod trimmed;
 
 #[test]
