@@ -310,7 +310,7 @@ underestimate of 55% instead of 30%. Segments of 8 MiB should restore the margin
 
 ## Seeds whose schedules have changed
 
-- Seed 4798 of the fixed range fails with "no progress". Its last states resemble those of seed 22984, but it is not diagnosed. The test expects exactly that failure.
+- Seed 4798 failed with "no progress" at `e5587975`, undiagnosed, and the test expected that. Longer heartbeats have since changed its schedule, so the whole range must pass again, and that hang has no test.
 - Seeds 3539, 20913 and 22984 pass, because their schedules changed. Their bugs are not fixed. The three tests that expected them to fail are deleted, so
   the two bugs beside a later, damaged checkpoint have no test. They need new seeds or cluster tests.
 

@@ -7,33 +7,27 @@ use vsrlog_sim::{FIRST_PLAIN_LOG_SEED, Summary, Verbosity, check_seeds, run_seed
 
 const SEED_COUNT: u64 = 5000;
 const PLAIN_LOG_SEED_COUNT: u64 = 3400;
-/// The replicas of this seed wait for their replay check forever. See `docs/known-issues.md`.
-const BLOCKED_REPLAY_CHECK_SEED: u64 = 4798;
 
-/// Asserts that the seeds of `blocked_seeds` fail the check of progress, and that all other `seeds` pass.
-fn assert_seed_outcomes(seeds: Range<u64>, blocked_seeds: &[u64]) -> Summary {
+fn assert_seeds_pass(seeds: Range<u64>) -> Summary {
     let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
-    let summary = check_seeds(seeds, thread_count, blocked_seeds.len() + 1, |_| {});
-    for failure in &summary.failures {
-        let is_expected =
-            blocked_seeds.contains(&failure.seed) && failure.message.contains("no progress");
-        assert!(is_expected, "{failure}");
+    let summary = check_seeds(seeds, thread_count, 1, |_| {});
+    if let Some(failure) = summary.failures.first() {
+        panic!("{failure}");
     }
-    assert_eq!(summary.failures.len(), blocked_seeds.len(), "a seed of {blocked_seeds:?} passes");
     summary
 }
 
 #[test]
 fn fixed_seeds_of_the_plain_log_pass() {
     let seeds = FIRST_PLAIN_LOG_SEED..FIRST_PLAIN_LOG_SEED + PLAIN_LOG_SEED_COUNT;
-    let summary = assert_seed_outcomes(seeds, &[]);
+    let summary = assert_seeds_pass(seeds);
 
     assert!(summary.coverage.count_mark("liveness: AllProgressed") > PLAIN_LOG_SEED_COUNT * 8 / 10);
 }
 
 #[test]
 fn fixed_seeds_pass_and_reach_every_rare_branch() {
-    let summary = assert_seed_outcomes(0..SEED_COUNT, &[BLOCKED_REPLAY_CHECK_SEED]);
+    let summary = assert_seeds_pass(0..SEED_COUNT);
 
     let is_unreached = |&&event: &&TraceEvent| summary.coverage.count_event(event) == 0;
     let unreached_events: Vec<_> = TraceEvent::ALL.iter().filter(is_unreached).collect();
