@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fernhollow::{LedgerClient, TransferExport};
 use tokio::sync::watch;
-use vsrlog_client::{Client, ClientOptions, Config, LogClient, LogWriter, Subscription};
+use vsrlog_client::{Client, ClientOptions, Config, Connector, LogClient, LogWriter, Subscription};
 use zerocopy::FromBytes;
 
 use crate::message::{Output, PendingCall, Request, complete_call, convert_call};
@@ -133,9 +133,7 @@ fn connect_session(session: SharedSession, request: Request<'_>) -> Result<Pendi
             path.split_once('\0').map_or((&*path, None), |(path, name)| (path, Some(name)));
         let (path, is_operator) =
             (path.to_owned(), settings.flags & ConnectSettings::OPERATOR != 0);
-        let config = tokio::task::spawn_blocking(|| Config::load(path))
-            .await
-            .expect("loading does not panic")?;
+        let config = Connector::create_off_thread(|| Ok(Config::load(path)?)).await?;
         let config = if is_operator { config.to_operator_config() } else { config };
         Client::connect_to_target(&config, group_name, options).await
     };

@@ -149,12 +149,12 @@ impl Connector {
         })
     }
 
-    /// Runs `create_connector` on a blocking thread of the current tokio runtime.
+    /// Runs `create_value`, which returns a connector or its configuration, on a blocking thread of the current tokio runtime.
     #[doc(hidden)]
-    pub async fn create_off_thread(
-        create_connector: impl FnOnce() -> Result<Self, ClientError> + Send + 'static,
-    ) -> Result<Self, ClientError> {
-        let result = tokio::task::spawn_blocking(create_connector).await;
+    pub async fn create_off_thread<T: Send + 'static>(
+        create_value: impl FnOnce() -> Result<T, ClientError> + Send + 'static,
+    ) -> Result<T, ClientError> {
+        let result = tokio::task::spawn_blocking(create_value).await;
         result.unwrap_or_else(|error| match error.try_into_panic() {
             Ok(panic) => std::panic::resume_unwind(panic),
             Err(_) => Err(crate::CallError::Closed { execution: Execution::NotExecuted }.into()),
