@@ -11,6 +11,8 @@ use super::context::Call;
 
 /// A longer latency is that of an outage, which says nothing about the next request. Nor does an older estimate.
 const MAX_SAMPLE: Duration = Duration::from_secs(1);
+/// A shorter time without any reply is an outage too, if it exceeds this plus ten times the mean.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_millis(200);
 /// A timeout is at risk below this multiple of the latency. An entry point aims at a lower multiple.
 const MIN_TIMEOUT_MULTIPLE: u32 = 6;
 
@@ -20,14 +22,27 @@ pub(super) struct LatencyEstimate {
     mean: Duration,
     deviation: Duration,
     last_sample: Duration,
-    /// It is absent before the first sample.
+    /// It is absent before the first sample, and directly after an outage.
     sampled_at: Option<Instant>,
+    replied_at: Instant,
+    /// The requests that were sent before this time have waited for an outage.
+    outage_end: Instant,
 }
 
 impl LatencyEstimate {
-    pub(super) fn record_sample(&mut self, now: Instant, latency: Duration) {
-        let latency = latency.min(MAX_SAMPLE);
+    /// Records the reply to a request that was first sent at `sent_at`.
+    pub(super) fn record_reply(&mut self, now: Instant, sent_at: Instant) {
+        let latency = (now - sent_at).min(MAX_SAMPLE);
         self.last_sample = latency;
+        let silence = now - sent_at.max(std::mem::replace(&mut self.replied_at, now));
+        let max_silence =
+            self.sampled_at.map_or(MAX_SAMPLE, |_| MIN_OUTAGE_DURATION + 10 * self.mean);
+        if silence > max_silence.min(MAX_SAMPLE) {
+            (self.outage_end, self.sampled_at) = (now, None);
+        }
+        if sent_at < self.outage_end {
+            return;
+        }
         (self.mean, self.deviation) = match self.sampled_at.replace(now) {
             Some(time) if now - time < MAX_SAMPLE => (
                 (7 * self.mean + latency) / 8,

@@ -414,7 +414,7 @@ impl RequestPipeline {
         if let Ok(reply) = &result {
             self.window.record_reply(reply.body.len(), self.send_index, &context.config);
         }
-        self.latency.record_sample(context.now, context.now - request.numbered_at);
+        self.latency.record_reply(context.now, request.numbered_at);
         request.report_result(context, result);
         self.last_use_time = self.last_use_time.max(request.numbered_at);
         self.confirmed_connection_number =
