@@ -13,8 +13,11 @@ import struct
 import subprocess
 import time
 
-from cluster_support import IS_CONTROL, Cluster, compose_id, report_failure, run_main
+# This import adds the directory of the next one to the path.
 from large_batch_starves_behind_prefetches import add_modeled_disk
+
+# isort: split
+from cluster_support import IS_CONTROL, Cluster, compose_id, report_failure, run_main
 
 from vsrlog import CallTimeoutError
 from vsrlog.ledger import AsyncLedgerClient, Transfer

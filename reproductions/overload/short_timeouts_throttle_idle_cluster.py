@@ -11,8 +11,11 @@ import random
 import struct
 import time
 
-from cluster_support import IS_CONTROL, Cluster, compose_id, report_failure, run_main
+# This import adds the directory of the next one to the path.
 from large_batch_starves_behind_prefetches import add_modeled_disk, connect_client
+
+# isort: split
+from cluster_support import IS_CONTROL, Cluster, compose_id, report_failure, run_main
 
 from vsrlog import CallTimeoutError
 from vsrlog.ledger import Account, Transfer
