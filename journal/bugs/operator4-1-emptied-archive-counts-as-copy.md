@@ -12,3 +12,4 @@
   Replicas of 0.2.0 ignore the id, so they and upgraded ones do not adopt each other's progress in such a store.
   A store that has lost objects but has kept its marker is still repaired only at the scrubber's rate, as guarantee 12 says.
 - **Tests:** `marker_id_changes_only_if_the_marker_was_missing`, and the reproductions `operator4-1` and `operator4-1b`.
+  The setup of `operator4-1b` assumed that its backup had every segment that the replicas later freed. With paced checkpoints that failed in 3 of 6 runs, so it now waits for a checkpoint first, and passed 24 of 24.

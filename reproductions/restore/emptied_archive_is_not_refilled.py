@@ -4,6 +4,7 @@ The objects of the last backup are copied only once a replica has missed them. E
 waiting for the scrubber, and then report a complete archive. With CONTROL=1 the archive is not lost, and is only marked again.
 """
 
+import json
 import os
 import re
 import shutil
@@ -31,6 +32,23 @@ def append_records(cluster, batch_count):
     return records
 
 
+def save_checkpoint(cluster):
+    """Waits until the replica 0 has saved a checkpoint with all of its records."""
+
+    def get_status():
+        return json.loads(cluster.run_command("status", "--json").stdout)["replicas"][0]["status"]
+
+    def has_checkpoint():
+        status = get_status()
+        return status and status["checkpoint"]["head"]["op"] >= last_op
+
+    last_op = wait_until(get_status, TIMEOUT_S, 0.3)["applied_op"]
+    # This removes no record, and requests a checkpoint.
+    cluster.run_checked("trim", "--before-op", 1)
+    if not wait_until(has_checkpoint, TIMEOUT_S, 0.3):
+        raise SetupError(f"no checkpoint has op {last_op}")
+
+
 def has_all_copies(cluster):
     text = cluster.run_command("status").stdout
     return re.search(
@@ -49,11 +67,15 @@ def run_scenario(work_directory):
     cluster.start_replicas(0, 1, 2)
     cluster.wait_until_ready()
     records = append_records(cluster, 14)
+    # The backup must have each segment that the replicas will free, and it has only those of a saved checkpoint.
+    save_checkpoint(cluster)
     cluster.run_checked("backup", "create", backups, "--replica", 0)
     records += append_records(cluster, 5)
     if not wait_until(lambda: has_all_copies(cluster), TIMEOUT_S, 0.3):
         raise SetupError(cluster.run_checked("status"))
     expected = list_objects(archive)
+    if expected <= {path.name for path in backups.glob("history/*/*/*")}:
+        raise SetupError("the backup has every segment, so the replicas need not upload one")
 
     if not IS_CONTROL:
         archive.rename(work_directory / "lost")
