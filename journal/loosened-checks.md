@@ -356,3 +356,20 @@ An independent reader (a model) compared `0b2a73ff` with `0230f188`, by reading 
 - Tests that kept their names while their bodies or helpers changed, outside the simulator's `checker/`, `driver/` and `seeds.rs`. Only the 55 test names that disappeared were traced.
 - The Python, Go, Java and C tests.
 - A comparison of each input. 65 scripts of `files/` are deleted, of which five were read whole. The others were matched with their replacements by bug id or name.
+
+## The last changed checks
+
+An independent reader (a model) compared these three commits with their parents, by reading only.
+
+| Commit | Verdict | Why |
+|---|---|---|
+| `8a454879`, the verifier's running time | Stricter in the retained log, **weaker in the trimmed log** | In the retained log, a post has one correct result, and an expiry that counts an outage is rejected. In the trimmed log, the time across any op other than a write or an expiry may be a jump, even in a run without faults. A post that succeeds after its deadline by less than that time is now accepted. Early refusals and early expiries are rejected as before. Justified, because the old check rejected correct posts and the jumps are not recorded. |
+| `26ded7a2`, the checkpoint before the backup in `operator4-1b` | As strict | The trigger, the assertions and the timeouts are unchanged. The wait only establishes that the backup has the segments that the replicas free. A new setup check requires a segment that only the replicas can upload. Whether the original bug still fails the script was not established. |
+| `0ff2f1d8`, the fixed range of seeds | Stricter | The ranges and the checks of coverage are unchanged, and no seed may fail. The hang of seed 4798 is [not fixed, and has no test](#seeds-whose-schedules-have-changed) any more. |
+
+Other independent readers gave these verdicts:
+
+- `78ffcacd`, `5a95dfaf`, `bfa74bbd` and `fbe63612` are as strict, and `fab8eabb` is stricter.
+- The fragment policy's unit test is slightly weaker. The pause of 2 s is checked only at the minimum backoff, and silence during plain fragments is untested.
+- The fair queue's unit tests are slightly weaker. They check no expiry after `CONTENTION_TIMEOUT`, and check alternation only by totals.
+- No test names the legacy operation `PrefetchTransfers` any more.
