@@ -1,80 +1,87 @@
 # Where the time of the main job goes
 
-**A batch of `mission` takes 5.8 to 6.1 ms at the median, and the hardware's limit is 2.9 ms. The goals for the p99, 7 ms in `mission` and 10 ms in `million`, are missed:**
-they had 16 to 18 ms and 135 to 571 ms. Most of that tail is in log writes that stall on the one shared disk.
-[Its host limits the write rate](disk-stalls.md), which excludes 10 ms for `million`. With packed accounts, `mission` later had a p99 of 9.8 and 9.9 ms while the disk was calm.
-With [a disk for each replica](six-machines.md#mission-with-one-disk-for-each-replica), the write leaves the tail.
+**A batch of `mission` takes 5.9 to 6.6 ms at the median, and the hardware's limit is 2.9 ms. Its p99 is 8.5 to 11.4 ms, so two of three runs meet the bound of 10 ms, and none the goal of 7.**
+Most of that tail is in log writes to the one shared disk. With [a disk for each replica](six-machines.md#mission-with-one-disk-for-each-replica), the write leaves the tail.
+`million` has a p99 of 7.2 to 7.5 ms with its files in memory. On that disk it misses 10 ms by far, because [the host limits the write rate](disk-stalls.md).
 
 ## Release 0.3.0
 
 ### Runs
 
-`0230f188` and `b08d8321` alternated three times on a dedicated 32-vCPU machine with one disk, to which 30 GiB had been written and deleted. Both had 40 million accounts and the default settings.
-The runs were shortened from 180 and 120 s, so `mission` saved only one or two checkpoints in the new build, and two or three in the old one.
-The old build had [the harness's new thread classes](harness-noise.md) too. Only the new one ran with `--stages`, which costs about 1% of the processor time.
+`0230f188` and `3a6aa397` alternated three times, the old build first, with 40 million accounts and the default settings. Each scenario had a new, dedicated 32-vCPU machine, and ran for its full 180 or 120 s.
+The old build had [the harness's new thread classes](harness-noise.md) and [the generator's usual share](disk-stalls.md#beside-busy-processes) too. Only the new one ran with `--stages`, which costs about 1% of the processor time.
 
-All twelve runs were verified and served at least 99.9% of the offered rate. **All twelve missed the scenario's bound.** Steal is in cores.
+The disk [throttles after about 6.5 GiB](disk-stalls.md), so a run's writes can affect the next. Every run followed a `sync` and a pause of 3 s, and nothing was written beforehand, so only the old build's first run had an unused disk.
+**`million` ran with `--directory /dev/shm`, where a sync costs nothing, and was not repeated on the disk.**
 
-| Scenario | Version | p50 (ms) | p99 (ms) | p99.9 (ms) | View changes | Steal |
-|---|---|---|---|---|---|---|
-| `mission`, 75 s | 0.3.0 | 5.95; 6.13; 5.83 | **17.2; 16.4; 17.8** | 26; 24; 31 | 0; 0; 0 | 0.01; 0.01; 0.00 |
-| `mission`, 75 s | `0230f188` | 6.67; 6.19; 6.09 | **13.6; 42.9; 21.6** | 22; 65; 92 | 0; 0; 0 | 0.15; 0.01; 0.00 |
-| `million`, 40 s | 0.3.0 | 10.2; 6.96; 7.01 | **190; 571; 135** | **364; 778; 217** | 0; 0; 0 | 0.95; 0.01; 0.04 |
-| `million`, 40 s | `0230f188` | 15.9; 22.0; 8.22 | **2,017; 1,037; 169** | **2,247; 1,474; 391** | **1**; 0; 0 | 1.49; 0.80; 0.02 |
+All twelve runs were verified, served the whole offered rate and had no view change. Bold values miss the scenario's bound. Steal is in cores.
 
-The median of `mission` was lower in each pair, by 0.06 to 0.7 ms, but the ranges overlap. Its p99 is inside the old range, so no gain is shown there.
-`million` was better in each pair, but the old build had more steal in the first two. The third pair is the only calm one, and is a single sample.
+| Scenario | Version | p50 (ms) | p99 (ms) | p99.9 (ms) | Steal |
+|---|---|---|---|---|---|
+| `mission`, on the disk | 0.3.0 | 5.94; 6.60; 6.26 | 8.48; 8.97; **11.4** | 10.5; 10.2; 16.4 | 0.01; 0.02; 0.01 |
+| `mission`, on the disk | `0230f188` | 6.39; 6.70; 7.08 | **11.1; 10.5; 14.3** | 14.6; 12.6; 20.2 | 0.01; 0.02; 0.03 |
+| `million`, in memory | 0.3.0 | 4.36; 4.35; 4.38 | 7.20; 7.17; 7.50 | 11.0; 11.2; 10.5 | 0.02; 0.02; 0.03 |
+| `million`, in memory | `0230f188` | 4.74; 4.75; 4.70 | **11.6; 10.1**; 9.79 | 19.4; 14.5; 14.3 | 0.01; 0.02; 0.02 |
+
+The new build had a lower p50, p99 and p99.9 in every pair. The ranges overlap in `mission`, and not in `million`.
+The six replicas together used 1.66 to 1.85 cores against 1.52 to 1.76 in `mission`, and 9.3 to 9.4 against 8.8 to 9.7 in `million`.
+
+**Earlier runs of `b08d8321`** were shortened, and had a slower disk and no packed accounts. `mission` for 75 s had a p50 of 5.8 to 6.1 ms and a p99 of 17.2, 16.4 and 17.8 ms, against 13.6, 42.9 and 21.6 with `0230f188`.
+`million` for 40 s on the disk had a p50 of 7.0 to 10.2 ms and a p99 of 190, 571 and 135 ms, against 2,017, 1,037 and 169. The slowest 1% of both mostly waited for log writes on all six replicas at once. `3a6aa397` has their table in this file.
+Deadlines, fair queues, coded fragments and staged apply came later. Since then, a typical batch's admission went from 0.07 ms to 0.07 to 0.08, its sending from at most 4.1 to at most 4.2, and its apply from 0.15 to between 0.18 and 0.21.
+Those are different machines, so a cost of that size is neither shown nor excluded.
 
 ### The table
 
-Times are in ms. [The manual](../docs/latency.md) defines the rows. The path of `million` is weighted by size, and its phases are by request. The slowest 1% of `mission` are 14 batches.
+Times are in ms. [The manual](../docs/latency.md) defines the rows. The path of `million` is weighted by size, and its phases are by request. The slowest 1% of `mission` are 34 batches.
 
 |  | `mission` 1 | `mission` 2 | `mission` 3 | `million` 1 | `million` 2 | `million` 3 |
 |---|---|---|---|---|---|---|
-| Limit | 2.87 | 2.90 | 2.87 | 2.42 | 2.40 | 2.51 |
+| Limit | 2.91 | 2.90 | 2.91 | 2.21 | 2.21 | 2.21 |
 | **Mean critical path: typical, fastest 90%, slowest 1%** |  |  |  |  |  |  |
-| Waiting: submission | 0.07, 0.07, 0.07 | 0.07, 0.07, 0.07 | 0.07, 0.07, 0.06 | 0.19, 0.14, 0.12 | 0.13, 0.11, 0.06 | 0.13, 0.12, 0.10 |
-| Sending: client to first replica | 1.08, 1.06, 1.12 | 1.11, 1.10, 1.08 | 1.10, 1.08, 1.35 | 0.98, 0.80, 66.7 | 0.97, 0.72, 163.9 | 1.06, 0.80, 15.5 |
-| Sending: to the primary | 0.61, 0.61, 0.77 | 0.60, 0.59, 0.77 | 0.60, 0.60, 0.63 | 1.06, 0.99, 1.18 | 0.98, 0.93, 2.07 | 0.92, 0.92, 1.55 |
-| Waiting: admission | 0.07, 0.07, 0.07 | 0.07, 0.07, 0.06 | 0.07, 0.07, 0.06 | 0.06, 0.05, 0.40 | 0.05, 0.04, 0.08 | 0.05, 0.06, 0.09 |
-| Sending: to the quorum | 0.98, 1.03, 1.01 | 0.99, 1.02, 0.85 | 0.94, 0.99, 1.20 | 1.14, 1.12, 1.47 | 1.06, 1.05, 0.99 | 1.06, 1.07, 1.18 |
-| Waiting: write queue | 0.08, 0.09, 0.07 | 0.09, 0.09, 1.91 | 0.08, 0.09, 3.53 | 1.67, 2.80, 96.2 | 0.84, 2.39, 394.7 | 0.77, 2.62, 71.1 |
-| On disk: write | 1.51, 1.45, 16.4 | 1.60, 1.52, 13.9 | 1.45, 1.37, 15.5 | 2.86, 5.12, 104.8 | 1.37, 4.96, 101.9 | 1.41, 5.65, 83.1 |
-| Sending: acknowledgement | 1.02, 1.00, 1.42 | 1.07, 1.04, 1.13 | 1.03, 1.02, 1.13 | 1.30, 1.25, 1.25 | 0.92, 1.05, 5.50 | 0.99, 1.08, 1.53 |
-| Waiting: apply queue | 0.06, 0.06, 0.10 | 0.06, 0.06, 0.07 | 0.05, 0.05, 0.07 | 0.18, 0.25, 4.26 | 0.07, 0.19, 15.3 | 0.07, 0.16, 3.05 |
-| Computing: apply | 0.15, 0.15, 0.19 | 0.15, 0.15, 0.16 | 0.15, 0.15, 0.17 | 0.29, 0.29, 0.70 | 0.21, 0.22, 1.16 | 0.21, 0.23, 0.63 |
-| Sending: reply to client | 0.32, 0.32, 0.34 | 0.32, 0.32, 0.29 | 0.30, 0.30, 0.31 | 0.52, 0.44, 1.67 | 0.42, 0.36, 2.29 | 0.42, 0.39, 1.42 |
+| Waiting: submission | 0.07, 0.07, 0.12 | 0.08, 0.08, 0.15 | 0.07, 0.07, 0.09 | 0.08, 0.09, 0.54 | 0.08, 0.09, 0.58 | 0.09, 0.09, 0.62 |
+| Sending: client to first replica | 1.10, 1.10, 1.41 | 1.24, 1.24, 1.61 | 1.16, 1.15, 1.36 | 0.63, 0.56, 1.06 | 0.63, 0.57, 1.02 | 0.64, 0.57, 1.04 |
+| Sending: to the primary | 0.61, 0.59, 0.88 | 0.61, 0.57, 0.88 | 0.64, 0.60, 0.61 | 0.89, 0.87, 1.69 | 0.88, 0.86, 1.78 | 0.88, 0.86, 1.41 |
+| Waiting: admission | 0.07, 0.07, 0.07 | 0.08, 0.08, 0.07 | 0.07, 0.07, 0.08 | 0.05, 0.04, 0.90 | 0.05, 0.04, 0.58 | 0.05, 0.05, 0.89 |
+| Sending: to the quorum | 0.93, 1.00, 1.50 | 0.91, 1.02, 1.32 | 0.98, 1.02, 1.20 | 1.13, 1.18, 1.33 | 1.12, 1.17, 1.12 | 1.13, 1.17, 1.18 |
+| Waiting: write queue | 0.08, 0.08, 0.34 | 0.10, 0.10, 0.99 | 0.10, 0.10, 0.87 | 0.05, 0.06, 0.10 | 0.05, 0.05, 0.13 | 0.06, 0.06, 0.11 |
+| On disk: write | 1.49, 1.40, 2.95 | 1.88, 1.75, 2.42 | 1.69, 1.60, 7.28 | 0.09, 0.09, 0.14 | 0.10, 0.09, 0.13 | 0.10, 0.09, 0.17 |
+| Sending: acknowledgement | 1.05, 1.01, 1.16 | 1.07, 1.02, 1.15 | 0.98, 1.02, 1.12 | 0.84, 0.84, 1.25 | 0.84, 0.84, 1.22 | 0.85, 0.85, 1.42 |
+| Waiting: apply queue | 0.06, 0.06, 0.27 | 0.07, 0.07, 0.25 | 0.06, 0.06, 0.13 | 0.06, 0.06, 0.34 | 0.06, 0.06, 0.36 | 0.06, 0.06, 0.80 |
+| Computing: apply | 0.18, 0.18, 0.19 | 0.21, 0.20, 0.23 | 0.19, 0.19, 0.21 | 0.22, 0.19, 0.46 | 0.21, 0.19, 0.47 | 0.22, 0.19, 0.48 |
+| Sending: reply to client | 0.31, 0.31, 0.41 | 0.37, 0.36, 0.44 | 0.33, 0.33, 0.42 | 0.28, 0.27, 1.13 | 0.28, 0.27, 1.18 | 0.28, 0.28, 0.94 |
 | **Median request: 3rd, 5th and last replica** |  |  |  |  |  |  |
-| Logged | 3.31, 5.44, 5.58 | 3.34, 5.36, 5.52 | 3.29, 5.51, 5.63 | 2.97, 3.10, 3.20 | 2.84, 2.95, 3.02 | 2.87, 2.98, 3.06 |
-| Synced | 4.64, 6.59, 6.78 | 4.77, 6.53, 6.73 | 4.53, 6.58, 6.76 | 6.38, 7.43, 8.30 | 4.45, 4.92, 5.25 | 4.54, 5.03, 5.35 |
-| Committed | 5.84, 6.67, 6.80 | 5.91, 6.67, 6.79 | 5.82, 6.67, 6.78 | 7.90, 8.43, 8.79 | 5.65, 6.21, 6.62 | 5.78, 6.35, 6.75 |
-| Applied | 6.72, 7.50, 7.67 | 6.81, 7.50, 7.68 | 6.65, 7.48, 7.66 | 8.45, 9.04, 9.51 | 5.90, 6.49, 6.91 | 6.02, 6.63, 7.04 |
+| Logged | 3.33, 5.59, 5.73 | 3.49, 4.14, 4.52 | 3.37, 3.89, 4.14 | 2.84, 2.96, 3.03 | 2.84, 2.96, 3.03 | 2.85, 2.97, 3.05 |
+| Synced | 4.60, 6.69, 6.87 | 5.15, 6.09, 6.46 | 4.89, 5.76, 6.13 | 2.91, 3.04, 3.12 | 2.91, 3.04, 3.12 | 2.92, 3.05, 3.13 |
+| Committed | 5.90, 6.75, 6.86 | 6.19, 6.88, 7.04 | 5.93, 6.58, 6.72 | 3.86, 4.46, 4.73 | 3.85, 4.46, 4.73 | 3.87, 4.47, 4.75 |
+| Applied | 6.77, 7.56, 7.73 | 7.20, 7.85, 8.04 | 6.83, 7.46, 7.64 | 4.10, 4.63, 4.95 | 4.10, 4.63, 4.94 | 4.12, 4.65, 4.96 |
 | **The same for the slowest 1%** |  |  |  |  |  |  |
-| Logged | 3.45, 3.78, 3.93 | 3.52, 3.67, 3.79 | 3.34, 3.61, 3.66 | 3.04, 3.17, 3.26 | 5.11, 5.32, 5.34 | 2.94, 3.08, 3.15 |
-| Synced | 17.8, 17.9, 17.9 | 18.3, 18.6, 19.0 | 21.2, 21.3, 22.0 | 261.6, 313.4, 340.9 | 639.8, 650.5, 667.9 | 153.1, 192.7, 224.7 |
-| Committed | 19.2, 19.3, 19.4 | 19.6, 19.8, 19.8 | 22.5, 22.6, 22.7 | 262.8, 263.6, 263.9 | 642.5, 643.3, 644.2 | 154.7, 155.4, 155.5 |
-| Applied | 20.1, 20.5, 20.7 | 20.4, 20.7, 20.7 | 23.3, 23.6, 23.6 | 271.6, 272.8, 277.2 | 651.9, 660.6, 670.8 | 161.5, 162.6, 164.0 |
+| Logged | 3.78, 5.00, 5.52 | 4.22, 4.77, 4.90 | 3.39, 3.78, 3.85 | 3.99, 4.62, 5.35 | 3.74, 4.43, 5.28 | 3.89, 4.44, 5.43 |
+| Synced | 7.03, 7.75, 7.94 | 7.25, 8.07, 8.46 | 10.9, 11.0, 11.1 | 4.19, 4.94, 5.74 | 3.94, 4.77, 5.74 | 4.06, 4.79, 5.83 |
+| Committed | 7.98, 8.60, 8.73 | 8.53, 8.96, 8.98 | 11.7, 12.2, 12.3 | 5.44, 6.14, 6.64 | 5.25, 5.98, 6.45 | 5.32, 6.10, 6.58 |
+| Applied | 9.28, 9.70, 9.91 | 9.73, 10.1, 10.3 | 12.6, 13.0, 13.3 | 6.22, 6.83, 7.41 | 6.05, 6.67, 7.31 | 6.12, 6.81, 7.59 |
 | **Replicas** |  |  |  |  |  |  |
-| Cores of the primary, of 4 | 0.32 | 0.33 | 0.31 | 1.65 | 1.58 | 1.64 |
-| Cores of the busiest event loop | 0.19 | 0.20 | 0.19 | 0.78 | 0.79 | 0.81 |
-| p99 of a write, from the fastest to the slowest replica | 11.8 to 13.0 | 9.3 to 10.0 | 9.4 to 11.3 | 52 to 58 | 153 to 156 | 57 to 77 |
+| Cores of the primary, of 4 | 0.33 | 0.37 | 0.34 | 1.78 | 1.77 | 1.77 |
+| Cores of the busiest event loop | 0.19 | 0.21 | 0.19 | 0.89 | 0.89 | 0.89 |
+| p99 of a write, from the fastest to the slowest replica | 2.37 to 3.18 | 2.79 to 3.64 | 6.03 to 6.47 | 0.14 to 0.43 | 0.15 to 0.42 | 0.15 to 0.43 |
+| `disk_probe`: p50, p99 | 0.39, 1.19 | 0.45, 1.33 | 0.41, 3.17 | 0.01, 0.07 | 0.01, 0.09 | 0.01, 0.09 |
 
-**The limit** of `mission` is 2.20 ms for one round trip between zones with its mean jitter, 0.20 for two transmissions of 370 kB, 0.31 to 0.34 for the fastest of 50 writes with
-their sync marker, and 0.16 for 8,000 transfers at 20 ns. The median is 2.0 to 2.1 times that. The limit of `million` is counted in the same way for its median request of 426 bytes, so it is too low for the large batches that hold most transfers.
+**The limit** of `mission` is 2.20 ms for one round trip between zones with its mean jitter, 0.20 for two transmissions of 370 kB, 0.34 to 0.35 for the fastest of 50 writes with
+their sync marker, and 0.16 for 8,000 transfers at 20 ns. The median is 2.0 to 2.3 times that. The limit of `million` is counted in the same way for its median request of 426 bytes, so it is too low for the large batches that hold most transfers.
 
 ### Why the last ones were last
 
-- **Among the requests, the disk decides.** The write and its queue were the largest loss for all of the slowest 1% of `mission`, and for 64%, 71% and 88% in `million`. Nearly all others lost most
-  before their first replica had them, probably from flow control behind the same stalls. All six replicas are slow together, so a quorum cannot hide it.
-- **Among the replicas, none is slower.** Each backup applied last in 12% to 25% of the requests. In `mission`, the fifth and sixth log a batch 2 ms after the third, which fits the zone that [defers its write](request-route.md#deferred-write). No reply waits for them.
+- **In `mission`, the disk decides.** The write or its queue was the largest loss for 65%, 64% and 94% of the slowest 1%. In the run that missed the bound, the probe's p99 was 3.2 ms instead of 1.2 to 1.3.
+  All six replicas were then slow together, so a quorum could not hide it.
+- **In `million` without a disk, no segment dominates.** Sending was the largest loss for 57% to 73% of the slowest 1%. But 13 of the 18 slowest episodes, six from each run, lost most in admission, with latencies of up to 29 ms.
+  All three runs had one at 5 s and one at 49 s, so the cause is probably in the product or the load. It was not examined.
+- **Among the replicas, none was last in more than 36% of the requests.** From the fifth to the last, applying a median request takes 0.2 to 0.3 ms, and no reply waits for either.
 
 ### What stands in the way
 
-1. **Stalls of log writes.** With a typical write and queue, the slowest 1% of `mission` would average 6.2 to 6.7 ms. This disk was worse than earlier ones for both builds: other machines gave a p99 of [7.8 to 8.0 ms](request-route.md#results)
-   in `mission`, and [16 and 51 ms](steady-checkpoints.md) in `million`, with builds that had some of the changes. **These runs do not show whether the device or the product's pattern of writes causes the stalls,** because no probe ran beside them.
-   The five slowest episodes of each run of `mission` all began in the first 12 s, and 9 of those 15 in the first 2 s, so the writes that create the accounts are a suspect. [Later probes](disk-stalls.md) confirmed that, and ruled out the size of the log's ring of files.
-2. **The median of `mission` leaves only 1 ms below 7.** Sending takes 4.0 to 4.1 ms against 2.4, including the emulator, and the write takes 1.5 to 1.6 against 0.3.
-3. **The primary's event loop** uses 0.8 cores in `million`. It is [the next cause of the tail](core-placement.md#what-remains-without-a-disk): in memory, that load had a p99 of 10.1 ms, and `mission` 7.1, before the harness's change. [Later runs](commit-path-cost.md#the-event-loop) do not support that cause.
+1. **The shared disk.** Its host [limits the write rate](disk-stalls.md) to about what `million` needs, and its stalls decide whether `mission` meets its bound.
+2. **The median of `mission` leaves only 0.4 to 1.1 ms below 7.** Sending takes 4.0 to 4.2 ms against 2.4, including the emulator, and the write takes 1.5 to 1.9 against 0.35.
+3. **The busiest event loop** uses 0.89 cores in `million`. [Other runs](commit-path-cost.md#the-event-loop) do not support that as the cause of the tail.
 
 ## Release `0230f188`
 
