@@ -164,7 +164,12 @@ impl Cluster {
         let ReplicaStatus { id, view, head, .. } = self.get_status(PRIMARY);
         let replica = &mut self.processes[PRIMARY].replica;
         let (version, sessions) = (INITIAL_VERSION, Vec::new());
-        replica.handle_executor_event(ExecutorEvent::SessionsLoaded { view, version, sessions });
+        replica.handle_executor_event(ExecutorEvent::SessionsLoaded {
+            view,
+            op: head.op,
+            version,
+            sessions,
+        });
         let payload =
             Payload::Register(Register { nonce: 1.into(), previous_session: Default::default() });
         let client = ClientAddress { connection: ConnectionId(1), identity: Default::default() };

@@ -311,6 +311,8 @@ define_trace_events! {
     RepairedDamage,
     /// A message of another replica was relayed.
     RelayedMessage,
+    /// A new primary began to admit requests behind unapplied ones of an earlier view.
+    InheritedRequests,
     /// An entry point resent its submissions to the primary of a new view or epoch.
     ResentSubmissions,
     /// A fence showed that a forwarded submission has no entry.
@@ -321,6 +323,8 @@ define_trace_events! {
     RepeatedReply,
     /// The primary stopped recommending an entry point.
     ExcludedEntryPoint,
+    /// The primary withdrew a silent entry point until its next heartbeat.
+    SuspendedEntryPoint,
     /// A repeated request or registration was recognized.
     DeduplicatedRequest,
     /// An entry point granted a request for credit.

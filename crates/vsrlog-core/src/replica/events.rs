@@ -153,12 +153,9 @@ impl Replica {
             self.prefetch_jobs.record_adopted_checkpoint();
         }
         match event {
-            ExecutorEvent::SessionsLoaded { view, version, sessions } => {
-                let now = self.get_now();
-                if view == self.consensus.get_view()
-                    && let Some(primary) = self.consensus.find_primary_mut()
-                {
-                    primary.admission.handle_sessions_loaded(&self.config, now, version, sessions);
+            ExecutorEvent::SessionsLoaded { view, op, version, sessions } => {
+                if view == self.consensus.get_view() {
+                    self.handle_sessions_loaded((op, version, sessions));
                 }
             }
             ExecutorEvent::Validated {

@@ -124,8 +124,8 @@ pub enum ExecutorEvent {
     Applied { latest: ReplyMark, periodic: ReplyMark },
     /// The `ViewStart` entry at the mark's op has discarded its checksum, which is not zero.
     ReplyChecksumReset(ReplyMark),
-    /// The answer to [`ExecutorCommand::LoadSessions`], with the state machine's active `version`.
-    SessionsLoaded { view: View, version: u32, sessions: Vec<SessionSummary> },
+    /// The answer to [`ExecutorCommand::LoadSessions`], with the state machine's active `version`. Both are as of `op`.
+    SessionsLoaded { view: View, op: OpNumber, version: u32, sessions: Vec<SessionSummary> },
     /// The answer to [`ExecutorCommand::Validate`]: whether each request is valid in `version`. A request
     /// whose stored data could not be read is in `failed_reads` instead of `results`, and one whose data a job
     /// loads is in `prefetch_query`.

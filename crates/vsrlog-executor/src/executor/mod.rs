@@ -264,7 +264,8 @@ impl<S: StateMachine> Executor<S> {
                 }
                 let sessions = self.state.sessions.summarize_sessions();
                 let version = self.state.version.max(INITIAL_VERSION);
-                let event = ExecutorEvent::SessionsLoaded { view, version, sessions };
+                let op = self.state.applied.op;
+                let event = ExecutorEvent::SessionsLoaded { view, op, version, sessions };
                 emit(ExecutorOutput::Event(event));
             }
             ExecutorCommand::RouteReplies(ref routes) => {

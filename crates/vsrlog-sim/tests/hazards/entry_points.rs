@@ -115,6 +115,68 @@ fn client_leaves_a_failed_entry_point_within_the_budget_and_returns_later() {
     }
 }
 
+/// Returns a cluster whose primary has observed its backups under load, a client of C, and a client of E.
+fn start_with_calm_load() -> (Cluster, ClientId, ClientId) {
+    let (mut cluster, client) = start_at(C);
+    let other_client = add_settled_client(&mut cluster, E);
+    run_load(&mut cluster, other_client, Duration::from_secs(12));
+    assert_eq!(cluster.count_event(TraceEvent::SuspendedEntryPoint), 0);
+    (cluster, client, other_client)
+}
+
+#[test]
+fn client_leaves_a_silent_entry_point_after_a_few_heartbeat_intervals_while_others_commit() {
+    let faults: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.pause_replica(C),
+        |cluster| cluster.isolate_replicas(&[C, D]),
+        |cluster| cluster.cut_links(&[C], &[A]),
+    ];
+    for (index, start_fault) in faults.into_iter().enumerate() {
+        let (mut cluster, client, other_client) = start_with_calm_load();
+        start_fault(&mut cluster);
+        let (start, call) = (cluster.get_time(), cluster.submit_request(client));
+
+        while cluster.get_result(call).is_none() {
+            run_load(&mut cluster, other_client, Duration::from_millis(1));
+        }
+
+        let latency = cluster.get_time() - start;
+        assert!(latency < Duration::from_millis(30), "fault {index}: {latency:?}");
+    }
+}
+
+#[test]
+fn short_pause_of_an_entry_point_has_no_hold_time_and_lengthens_its_timeout() {
+    let (mut cluster, client, other_client) = start_with_calm_load();
+
+    for _ in 0..3 {
+        cluster.pause_replica(C);
+        run_load(&mut cluster, other_client, Duration::from_millis(30));
+        cluster.resume_replica(C);
+        run_load(&mut cluster, other_client, Duration::from_millis(30));
+        cluster.commit_request(client);
+        assert_eq!(cluster.get_client(client).get_entry_point(), C);
+    }
+
+    assert_eq!(cluster.count_event(TraceEvent::SuspendedEntryPoint), 1);
+}
+
+#[test]
+fn idle_periods_suspend_no_entry_point_and_loss_suspends_each_rarely() {
+    let (mut cluster, client, _) = start_with_calm_load();
+    for idle_ms in 0..60 {
+        cluster.run_for(Duration::from_millis(idle_ms * 7));
+        cluster.commit_request(client);
+    }
+    assert_eq!(cluster.count_event(TraceEvent::SuspendedEntryPoint), 0);
+
+    cluster.get_network_options_mut().loss_probability = 0.3;
+    run_load(&mut cluster, client, Duration::from_secs(10));
+
+    let suspension_count = cluster.count_event(TraceEvent::SuspendedEntryPoint);
+    assert!(suspension_count <= 10, "{suspension_count}");
+}
+
 #[test]
 fn client_of_a_silent_primary_is_served_within_the_budget() {
     let (mut cluster, client) = start_at(A);

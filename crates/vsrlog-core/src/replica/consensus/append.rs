@@ -22,7 +22,13 @@ impl Replica {
     /// `admission` has been taken from this primary.
     pub(in crate::replica) fn advance_admission(&mut self, admission: &mut Admission) {
         let context = create_context!(self);
-        admission.begin_step(&context, &mut self.actions, &self.state, &self.validation_service);
+        admission.begin_step(
+            &context,
+            &mut self.actions,
+            &self.state,
+            self.request_rules,
+            &self.validation_service,
+        );
         if context.has_clock_quorum() {
             admission.repeat_data_check(&context, &mut self.actions);
             self.append_admitted_entries(admission);

@@ -94,7 +94,7 @@ impl Replica {
     }
 
     fn can_reconfigure(&self) -> bool {
-        matches!(self.consensus.get_phase(), Phase::Primary(primary) if primary.admission.can_reconfigure())
+        matches!(self.consensus.get_phase(), Phase::Primary(primary) if primary.admission.can_reconfigure(&create_context!(self)))
             && self.consensus.get_recovery_state() == RecoveryState::Verified
             && !self.state.get_disk_space().is_log_full()
     }

@@ -1,8 +1,8 @@
 //! Turns forwarded submissions into log entries at the primary: each request once, in its session's
 //! order, and no faster than the pipeline drains.
 //!
-//! A new primary admits nothing until its `ViewStart` entry is applied. The executor's session
-//! table then describes the whole log, so the primary starts from a copy of it and keeps that copy
+//! A new primary admits nothing until it has a session table that describes the whole log. It starts from
+//! a copy of the executor's, adds the requests that are not applied yet (see `inherited_entries`), and keeps that copy
 //! current as it appends. A request is therefore evaluated against the uncommitted suffix too, and the
 //! log never contains it twice.
 //!
@@ -25,7 +25,8 @@ use vsrlog_format::entry::{
 use vsrlog_format::memory::LimitPolicy;
 use vsrlog_format::message::{
     BundleReader, Forwarded, ForwardedHold, ForwardedRegistration, ForwardedRejection,
-    ForwardedRequest, ForwardingFence, Payload, Submission, ValidationQuery, ValidationResult,
+    ForwardedRequest, ForwardingFence, Payload, RecoveryState, Submission, ValidationQuery,
+    ValidationResult,
 };
 use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_format::session::SessionSummary;
@@ -33,10 +34,10 @@ use vsrlog_format::types::{
     Checksum, Instant, OpNumber, ReplicaId, ReplicaSet, SessionId, Timestamp,
 };
 
-use crate::config::ProtocolConfig;
 use crate::replica::action::{Action, Actions, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::ingress::evaluation::CheckedRequest;
+use crate::replica::ingress::inherited_entries::find_inherited_entries;
 use crate::replica::ingress::peer_validation::PeerValidation;
 use crate::replica::ingress::prefetch::Prefetches;
 use crate::replica::ingress::sessions::Sessions;
@@ -148,9 +149,20 @@ impl HeldItems {
     }
 }
 
+/// The state of the `LoadSessions` command.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum SessionRequest {
+    /// The view has just started, and the command may precede the inherited entries.
+    #[default]
+    Due,
+    /// It must follow the `ViewStart` entry.
+    Deferred,
+    Issued,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct Admission {
-    has_requested_sessions: bool,
+    session_request: SessionRequest,
     sessions: Option<Sessions>,
     /// Each item has its entry point.
     queue: VecDeque<(ReplicaId, QueueItem)>,
@@ -197,9 +209,10 @@ impl Admission {
         self.sessions.is_none()
     }
 
-    /// With the sessions loaded, the executor has reported every `Reconfigure` entry of the log.
-    pub(in crate::replica) fn can_reconfigure(&self) -> bool {
-        self.sessions.is_some() && !self.is_reconfiguring
+    /// With the sessions loaded, the executor has reported every `Reconfigure` entry of the log. Another log can still
+    /// replace this one until the `ViewStart` has committed.
+    pub(in crate::replica) fn can_reconfigure(&self, context: &StepContext) -> bool {
+        self.sessions.is_some() && !self.is_reconfiguring && context.is_view_start_committed()
     }
 
     pub(in crate::replica) fn queue_membership(&mut self, membership: Membership) {
@@ -260,7 +273,9 @@ impl Admission {
 
     /// A restore cancels the executor's queued commands, so the sessions are requested again.
     pub(in crate::replica) fn forget_session_request(&mut self) {
-        self.has_requested_sessions = self.sessions.is_some();
+        if self.sessions.is_none() {
+            self.session_request = SessionRequest::Deferred;
+        }
     }
 
     /// Queues the submissions or the fence in a message of `entry_point`. See [`Self::queue_forwarded`].
@@ -311,15 +326,40 @@ impl Admission {
         }
     }
 
+    /// Takes the version and the sessions as of `applied_op`, and accounts for the later entries as if it had admitted them.
     pub(in crate::replica) fn handle_sessions_loaded(
         &mut self,
-        config: &ProtocolConfig,
-        now: Instant,
-        active_version: u32,
-        summaries: Vec<SessionSummary>,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
+        rules: RequestRules,
+        (applied_op, active_version, summaries): (OpNumber, u32, Vec<SessionSummary>),
     ) {
-        let timeout = Duration::from_millis(config.session_timeout_ms);
-        self.sessions.get_or_insert_with(|| Sessions::new(active_version, timeout, summaries, now));
+        if self.sessions.is_some() {
+            return;
+        }
+        let Some(entries) = find_inherited_entries(context, rules, applied_op) else {
+            return self.forget_session_request();
+        };
+        let timeout = Duration::from_millis(context.config.session_timeout_ms);
+        let mut sessions = Sessions::new(active_version, timeout, summaries, context.get_now());
+        let estimator = state.get_memory_limits().estimator;
+        self.checkpoint_schedule.record_entry(state.count_uncaptured_bytes());
+        for entry in &entries {
+            let (header, body) = (entry.get_header(), entry.get_body());
+            sessions.record_inherited_entry(header, context.get_now());
+            self.pipeline.push_range(header.op, entry.get_encoded_size());
+            let state_bytes = estimator.estimate_entry(header.kind, body).state_bytes;
+            self.unapplied_state.push_range(header.op, state_bytes as usize);
+            if header.op > state.get_apply_feed().get_sent_op() {
+                let bytes = estimator.count_interval_bytes(header.kind, body);
+                self.checkpoint_schedule.record_entry(bytes);
+            }
+        }
+        if entries.iter().any(|entry| entry.get_header().kind == EntryKind::Request) {
+            actions.trace_event(TraceEvent::InheritedRequests);
+        }
+        (self.sessions, self.session_request) = (Some(sessions), SessionRequest::Issued);
     }
 
     pub(in crate::replica) fn record_absent_chunk(
@@ -399,13 +439,23 @@ impl Admission {
         context: &StepContext,
         actions: &mut Actions,
         state: &StateManager,
+        rules: RequestRules,
         validation_service: &ValidationService,
     ) {
         let Some(primary) = context.consensus.find_primary() else { return };
         let (now, view, feed) =
             (context.get_now(), context.consensus.get_view(), state.get_apply_feed());
-        if !self.has_requested_sessions && feed.get_sent_op() >= primary.start.view_start_op {
-            self.has_requested_sessions = true;
+        // A restarted primary may be replaying entries of another format.
+        let can_inherit = self.session_request == SessionRequest::Due
+            && context.consensus.get_recovery_state() == RecoveryState::Verified
+            && find_inherited_entries(context, rules, feed.get_sent_op()).is_some();
+        if self.session_request == SessionRequest::Due {
+            self.session_request = SessionRequest::Deferred;
+        }
+        if self.session_request == SessionRequest::Deferred
+            && (can_inherit || feed.get_sent_op() >= primary.start.view_start_op)
+        {
+            self.session_request = SessionRequest::Issued;
             actions.push_back(Action::Execute(ExecutorCommand::LoadSessions { view }));
         }
         self.advance_peer_validation(context, actions, validation_service);

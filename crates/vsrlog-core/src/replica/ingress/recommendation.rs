@@ -9,7 +9,10 @@
 //! replica regardless. And a replica returns only after it has been fit for a hold time,
 //! which doubles if it fails again soon.
 //!
-//! While half of the replicas are backlogged, clients wait anyway and every uplink is needed. A replica then returns
+//! A minority that has just fallen silent is *suspended* instead: it is missing from the set only until its next heartbeat,
+//! and gets no hold time unless the suspicion timeout passes (see `silent_entry_points`).
+//!
+//! While half of the replicas are backlogged, clients wait anyway and every uplink is needed. None is then suspended, and one returns
 //! once its lag has been below a quarter of the health timeout for half of that timeout. Nothing here affects safety.
 
 use std::time::Duration;
@@ -25,6 +28,7 @@ use crate::replica::Phase;
 use crate::replica::action::{Action, Actions, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::ingress::entry_point::EntryPoint;
+use crate::replica::ingress::silent_entry_points::SilenceDetector;
 use crate::replica::state::StateManager;
 
 /// The longest hold time, in `handover_interval_ms`. A failure this long after a return starts again at one.
@@ -45,6 +49,9 @@ pub(in crate::replica) struct Recommendation {
     /// The latest set, and the view whose primary chose it.
     entry_points: EntryPoints,
     view: View,
+    /// The replicas that are missing from that set only for a short silence. A backup knows of none.
+    suspended: ReplicaSet,
+    silence_detector: SilenceDetector,
     /// A backup keeps these too, for the time when it is the primary.
     records: [Record; MAX_REPLICA_COUNT],
 }
@@ -66,19 +73,25 @@ impl Recommendation {
         own_heartbeat: Option<&Heartbeat>,
     ) {
         let current = self.describe_entry_points(context);
-        let next = match (context.consensus.get_phase(), own_heartbeat) {
+        let (next, suspended) = match (context.consensus.get_phase(), own_heartbeat) {
             (Phase::Primary(_), Some(own_heartbeat)) if hears_quorum(context) => {
-                let replicas = self.select_entry_points(context, state, own_heartbeat);
+                let (replicas, suspended) = self.select_entry_points(context, state, own_heartbeat);
                 let version = current.version.wrapping_add((replicas != current.replicas).into());
-                EntryPoints { replicas, version }
+                (EntryPoints { replicas, version }, suspended)
             }
             (Phase::Backup(_), _) => {
-                context.find_primary_heartbeat().map_or(current, |heartbeat| heartbeat.entry_points)
+                let heartbeat = context.find_primary_heartbeat();
+                (
+                    heartbeat.map_or(current, |heartbeat| heartbeat.entry_points),
+                    ReplicaSet::default(),
+                )
             }
-            _ => current,
+            _ => (current, self.suspended),
         };
+        if next != current || next != EntryPoints::default() && suspended != self.suspended {
+            self.adopt_entry_points(context, actions, next, suspended);
+        }
         if next != current {
-            self.adopt_entry_points(context, actions, next);
             let notification = context.create_message(
                 CLIENT,
                 self.create_view_notification(context, entry_point, Instant(0)),
@@ -87,17 +100,24 @@ impl Recommendation {
         }
     }
 
+    /// Returns the replicas that are recommended, or would be if they were not suspended.
+    fn get_fit_replicas(&self) -> ReplicaSet {
+        ReplicaSet(self.entry_points.replicas.0 | self.suspended.0)
+    }
+
+    /// Returns the recommended replicas, and the suspended ones.
     fn select_entry_points(
         &mut self,
         context: &StepContext,
         state: &StateManager,
         own_heartbeat: &Heartbeat,
-    ) -> ReplicaSet {
+    ) -> (ReplicaSet, ReplicaSet) {
         let (now, timeout) = (context.get_now(), context.peers.get_timeout());
         // A new primary is about to be verified.
         let own_heartbeat = Heartbeat { recovery_state: RecoveryState::Verified, ..*own_heartbeat };
         let was_adopted = self.view == context.consensus.get_view();
-        let Recommendation { entry_points, records, .. } = self;
+        let fit_replicas = self.get_fit_replicas();
+        let Recommendation { records, silence_detector, .. } = self;
         let (mut working, mut slow) = (ReplicaSet::default(), ReplicaSet::default());
         let mut far_behind = ReplicaSet::default();
         let heartbeats = (context.peers.iter_linked().chain([(context.id, &own_heartbeat)]))
@@ -127,7 +147,7 @@ impl Recommendation {
             working.insert(replica);
             // Half of the timeout for a return, so that a lag near the limit causes no repetition.
             let max_lag = context.peers.get_round_trip(replica)
-                + if entry_points.replicas.contains(replica) { timeout } else { timeout / 2 };
+                + if fit_replicas.contains(replica) { timeout } else { timeout / 2 };
             let max_lag = if is_overloaded { max_lag.max(health_timeout / 4) } else { max_lag };
             if (is_lagging || is_degraded) && !is_overloaded
                 || mark.is_some_and(|(_, time)| now - time >= max_lag)
@@ -140,31 +160,34 @@ impl Recommendation {
         }
         let max_hold_time = if is_overloaded { health_timeout / 2 } else { Duration::MAX };
         let is_held = |replica: ReplicaId, record: &Record| {
-            !entry_points.replicas.contains(replica)
+            !fit_replicas.contains(replica)
                 && now - record.changed_at < record.hold_time.min(max_hold_time)
         };
         // Those that are excluded already count too, or one after another could be.
         let impaired = working.iter().filter(|&replica| {
             slow.contains(replica)
                 || backlogged.contains(replica)
-                || !entry_points.replicas.contains(replica)
+                || !fit_replicas.contains(replica)
         });
         let may_exclude = 2 * impaired.count() < working.count_replicas();
         let mut selected = ReplicaSet::default();
         for replica in context.consensus.get_membership().iter_replicas() {
             let record = &mut records[replica.to_index()];
             let is_slow = far_behind.contains(replica)
-                || slow.contains(replica)
-                    && (may_exclude || !entry_points.replicas.contains(replica));
+                || slow.contains(replica) && (may_exclude || !fit_replicas.contains(replica));
             if !working.contains(replica) || is_slow || refusing.contains(replica) {
-                if !entry_points.replicas.contains(replica) {
+                if !fit_replicas.contains(replica) {
                     record.changed_at = now;
                 }
             } else if replica == context.id && !was_adopted || !is_held(replica, record) {
                 selected.insert(replica);
             }
         }
-        if selected.count_replicas() == 0 { working } else { selected }
+        let selected = if selected.count_replicas() == 0 { working } else { selected };
+        let silent = ReplicaSet(silence_detector.poll_silent_replicas(context).0 & selected.0);
+        let may_suspend = !is_overloaded && 2 * silent.count_replicas() < selected.count_replicas();
+        let suspended = if may_suspend { silent } else { ReplicaSet::default() };
+        (ReplicaSet(selected.0 & !suspended.0), suspended)
     }
 
     fn adopt_entry_points(
@@ -172,11 +195,16 @@ impl Recommendation {
         context: &StepContext,
         actions: &mut Actions,
         next: EntryPoints,
+        suspended: ReplicaSet,
     ) {
         let (now, interval) = (context.get_now(), context.get_handover_interval());
         self.view = context.consensus.get_view();
-        let previous = std::mem::replace(&mut self.entry_points, next).replicas;
-        for replica in ReplicaSet(previous.0 ^ next.replicas.0).iter() {
+        if suspended.0 & !self.suspended.0 != 0 {
+            actions.trace_event(TraceEvent::SuspendedEntryPoint);
+        }
+        let previous = self.get_fit_replicas();
+        (self.entry_points, self.suspended) = (next, suspended);
+        for replica in ReplicaSet(previous.0 ^ self.get_fit_replicas().0).iter() {
             let Some(record) = self.records.get_mut(replica.to_index()) else {
                 continue;
             };
@@ -186,6 +214,10 @@ impl Recommendation {
                 let factor = if elapsed_time < max_time { 2 } else { 0 };
                 record.hold_time = (record.hold_time * factor).clamp(interval, max_time);
                 actions.trace_event(TraceEvent::ExcludedEntryPoint);
+            } else if !context.consensus.is_primary() && elapsed_time < context.peers.get_timeout()
+            {
+                // Only a suspension ends so soon, and this backup has counted it as an exclusion.
+                record.hold_time /= 2;
             }
         }
     }

@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vsrlog_format::entry::{Body, EntryContent, EntryKind};
+use vsrlog_format::entry::{Body, EntryContent, EntryHeader, EntryKind};
 use vsrlog_format::session::{MAX_TICK_UNITS, Registration, SessionSummary, UNITS_PER_TIMEOUT};
 use vsrlog_format::types::{
     ClientIdentity, ClientRole, Instant, OpNumber, RequestNumber, SessionId,
@@ -40,7 +40,7 @@ pub(in crate::replica) struct Session {
     active_at: Instant,
     /// The idle time that earlier views had recorded at `active_at`.
     inherited_idle_time: Duration,
-    /// The op of its last entry in this view, or 0.
+    /// The op of its last entry that this primary has appended or inherited, or 0.
     pub(in crate::replica) last_op: OpNumber,
 }
 
@@ -108,6 +108,14 @@ impl Sessions {
         };
         self.by_id.insert(id, session);
         self.by_registration.insert(registration, id);
+    }
+
+    /// Adds the entry of an earlier view that has `header`, and that neither begins nor ends a session.
+    pub(super) fn record_inherited_entry(&mut self, header: &EntryHeader, now: Instant) {
+        if let Some(session) = self.by_id.get_mut(&header.session) {
+            (session.last_request, session.last_op) = (header.request_number, header.op);
+            session.record_activity(now);
+        }
     }
 
     /// Ends session `id` at `op`, and returns an `Expire` entry for that, if the session exists.

@@ -133,8 +133,9 @@ impl Liveness {
         // Each better candidate gets time to act first. It may lack the evidence, or be dead.
         // Right after a boot, heartbeats do not yet show every candidate, so all of them wait once more.
         let now = context.get_now();
-        let is_boot_view =
-            self.election.timer.is_boot_view() && context.consensus.find_view_start().is_none();
+        let is_boot_view = self.election.timer.is_boot_view()
+            && (context.consensus.find_view_start().is_none()
+                || context.consensus.get_recovery_state() != RecoveryState::Verified);
         let better_count =
             context.count_better_candidates(own_heartbeat, self.election.timer.get_attempt_count());
         // The evidence must reach a distant candidate, and its proposal must return.

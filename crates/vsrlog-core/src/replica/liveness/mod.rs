@@ -1,6 +1,7 @@
 //! Failure detection and the choice of the primary. Nothing here affects safety: [`Liveness`] can only recommend
 //! that this replica proposes a view.
 
+pub(super) mod active_timeout;
 mod degradation;
 pub(super) mod election;
 pub(super) mod handover;
@@ -10,7 +11,6 @@ pub(super) mod idle;
 pub(super) mod lag_timer;
 pub(super) mod peers;
 pub(super) mod placement;
-mod primary_timeout;
 pub(super) mod progress;
 pub(super) mod round_trips;
 mod view_change_timer;

@@ -125,7 +125,7 @@ impl MemoryLimits {
 
 impl StateManager {
     /// Returns what the entries that were sent to the executor since the last capture count toward the checkpoint interval.
-    pub(super) fn count_uncaptured_bytes(&self) -> usize {
+    pub(in crate::replica) fn count_uncaptured_bytes(&self) -> usize {
         let feed = &self.apply_feed;
         // Until a later op is applied, the budget may be that from before the capture.
         let is_current = feed.get_applied_op() > feed.get_last_checkpoint_op();

@@ -187,6 +187,7 @@ impl Node {
         let (view, version, sessions) = (status.view, INITIAL_VERSION, Vec::new());
         self.replica.handle_executor_event(ExecutorEvent::SessionsLoaded {
             view,
+            op: status.head.op,
             version,
             sessions,
         });

@@ -462,6 +462,15 @@ impl Log {
         self.cache.find_entries(first_op, self.commit, self.max_range_bytes)
     }
 
+    /// Returns the entries from `first_op` on that fit in `max_bytes`, and at least one, if they are cached.
+    pub(in crate::replica) fn find_cached(
+        &self,
+        first_op: OpNumber,
+        max_bytes: usize,
+    ) -> Option<EntryRange> {
+        self.cache.find_entries(first_op, self.head.op, max_bytes)
+    }
+
     pub(in crate::replica) fn is_reading(&self, reader: Reader) -> bool {
         self.pending_reads.values().any(|read| read.reader == reader)
     }
