@@ -101,3 +101,8 @@ Each column is one verified run of `915c960b` with `--stages`, without link-time
 
 The quorum hides the slow disks: the slowest 1% lose under 1 ms to the write and its queue, against 14 to 490 ms on one shared disk. The fastest messages of a typical batch of `mission` took 10.8 ms,
 so this network excludes 10 ms whatever the product does. Separate machines with a calm network remain untested. The clocks agreed within 3 ms, which blurs the segments that carry messages, but not their sum.
+
+## The aftermath of a power loss
+
+**Question.** With release `0230f188`, the p99 at 2,000,000 transfers/s stayed above 1 s for 30 s after the primary lost power. One machine shares its disk and its cores among the replicas, so a returning
+replica slows the others there in any case. On six machines, is the p99 back within twice its earlier value after 2 s, and does it stay there while that replica returns?
