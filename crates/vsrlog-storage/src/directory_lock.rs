@@ -48,6 +48,12 @@ pub(crate) fn check_mapped_lock(directory: &File) -> Result<(), TryLockError> {
     file.unlock().map_err(TryLockError::Error)
 }
 
+/// Returns whether `directory` has a [`MappedLock`] now.
+pub(crate) fn has_mapped_lock(directory: &File) -> bool {
+    open_lock_file(directory, OFlags::empty())
+        .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
 fn open_lock_file(directory: &File, flags: OFlags) -> Result<File, Errno> {
     let flags = flags | OFlags::RDONLY | OFlags::CLOEXEC;
     rustix::fs::openat(directory, LOCK_FILE_NAME, flags, Mode::RUSR | Mode::WUSR).map(File::from)

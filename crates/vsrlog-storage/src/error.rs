@@ -91,6 +91,12 @@ pub enum StorageError {
     DamagedEntries(RangeInclusive<OpNumber>),
     #[error("the original ops of a restored log are unknown, because its checkpoint is unreadable")]
     UnknownOriginalOps,
+    #[error(
+        "the data directory {} lacks writes that are in its node's file {journal}, which is not two directories above it; \
+         move it back into the directory of its node",
+        path.display()
+    )]
+    MissingJournal { path: PathBuf, journal: String },
     #[error("the log accepts no writes after a failed write or sync")]
     WriterFailed,
 }

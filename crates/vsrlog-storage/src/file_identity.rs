@@ -3,11 +3,12 @@
 //! An open file stays writable after it, or its directory, was deleted, replaced, moved or unmounted.
 //! A restart would not find such writes, so they must not count as durable.
 
+use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
 
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, statx};
 use rustix::io::Errno;
 
 /// The device, the inode and its creation time, which tells a reused inode number from its predecessor.
@@ -30,6 +31,20 @@ impl FileIdentity {
         };
         let path = path.display();
         Err(io::Error::other(format!("{path} was {change} while the replica was using it")))
+    }
+
+    /// Opens this file by its `path`. The error is fatal.
+    pub(crate) fn open_path(self, path: &Path, access_mode: OFlags) -> io::Result<File> {
+        let result = rustix::fs::open(path, access_mode | OFlags::CLOEXEC, Mode::empty());
+        if let Ok(file) = &result
+            && Self::from_file(file)? == self
+        {
+            return Ok(result?.into());
+        }
+        // The error must not be `NotFound`, which callers take for a missing file.
+        self.check_path(path)?;
+        let cause = result.err().map_or("it was replaced".to_owned(), |errno| errno.to_string());
+        Err(io::Error::other(format!("cannot open {}: {cause}", path.display())))
     }
 
     /// Asks for no modification time: since Linux 6.13 that would make the next write update the inode.

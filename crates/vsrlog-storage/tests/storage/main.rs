@@ -10,6 +10,7 @@ mod directory;
 mod file_disk;
 mod fixture;
 mod history;
+mod journal;
 mod memory_disk;
 mod model;
 mod read_errors;

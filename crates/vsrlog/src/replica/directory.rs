@@ -6,6 +6,7 @@ use vsrlog_checkpoint::history_store::TieredStore;
 use vsrlog_core::FatalError;
 use vsrlog_executor::state_machine::StateMachine;
 use vsrlog_format::storage::StoredState;
+use vsrlog_storage::journal::JournaledDisk;
 use vsrlog_storage::{
     Disk, FileDisk, LogReader, LogWriter, ReplicaIdentity, Scrubber, SegmentPreparer, Storage,
     StorageOptions,
@@ -22,6 +23,7 @@ use crate::store::CatchUp;
 /// The parts of an open data directory, which the workers take over.
 pub(super) struct Directory {
     pub(super) disk: Arc<PacedDisk>,
+    pub(super) journaled_disk: Option<Arc<JournaledDisk>>,
     pub(super) writer: LogWriter,
     pub(super) reader: LogReader,
     pub(super) preparer: SegmentPreparer,
@@ -31,13 +33,16 @@ pub(super) struct Directory {
     pub(super) key_file: Option<KeyFile>,
 }
 
+/// A locked data directory, and the same again if it shares the journal of a node.
+pub(super) struct LockedDisk(Arc<dyn Disk>, Option<Arc<JournaledDisk>>);
+
 /// Returns `None` for a missing directory. It has no other process, and is created only once the port is bound.
 pub(super) fn lock_existing_directory(
     context: &StartContext<'_>,
     options: &ReplicaOptions,
-) -> Result<Option<Arc<dyn Disk>>, ReplicaError> {
+) -> Result<Option<LockedDisk>, ReplicaError> {
     let directory = &context.get_replica_config().data_directory;
-    let mut disk = options.disk.clone();
+    let mut disk = options.disk.clone().map(|disk| LockedDisk(disk, None));
     if disk.is_none() && directory.exists() {
         disk = Some(open_disk(context)?);
     }
@@ -48,21 +53,25 @@ pub(super) fn lock_existing_directory(
     }
 }
 
-fn open_disk(context: &StartContext<'_>) -> Result<Arc<dyn Disk>, ReplicaError> {
+fn open_disk(context: &StartContext<'_>) -> Result<LockedDisk, ReplicaError> {
+    let path = &context.get_replica_config().data_directory;
+    let to_error = |cause| context.lifecycle.convert_storage_error(cause);
+    if let Some(node_disk) = &context.node_disk
+        && let Some(disk) = node_disk.open_group_disk(path).map_err(to_error)?.map(Arc::new)
+    {
+        return Ok(LockedDisk(disk.clone(), Some(disk)));
+    }
     let open = match context.tenancy {
         Tenancy::SingleGroup => FileDisk::open,
         Tenancy::ManyGroups => FileDisk::open_without_descriptors,
     };
-    match open(&context.get_replica_config().data_directory) {
-        Ok(disk) => Ok(Arc::new(disk)),
-        Err(cause) => Err(context.lifecycle.convert_storage_error(cause)),
-    }
+    Ok(LockedDisk(Arc::new(open(path).map_err(to_error)?), None))
 }
 
 /// Verifies the log after the checkpoint. `disk` is the result of [`lock_existing_directory`].
 pub(super) fn open_directory(
     context: &StartContext<'_>,
-    disk: Option<Arc<dyn Disk>>,
+    disk: Option<LockedDisk>,
     options: &ReplicaOptions,
     key_file: Option<KeyFile>,
     state_machine: &mut impl StateMachine,
@@ -70,7 +79,7 @@ pub(super) fn open_directory(
     let StartContext { config, replica, state_machine_name: name, ref lifecycle, .. } = *context;
     let (replica_config, membership) = (context.get_replica_config(), config.to_membership()?);
     let to_error = |cause| lifecycle.convert_storage_error(cause);
-    let disk = disk.map_or_else(|| open_disk(context), Ok)?;
+    let LockedDisk(disk, journaled_disk) = disk.map_or_else(|| open_disk(context), Ok)?;
     let disk = Arc::new(PacedDisk::new(disk, lifecycle, context.create_restore_pacer()));
     let identity = ReplicaIdentity { cluster: config.cluster_id, replica, membership };
     let state_machine_version = state_machine.get_version();
@@ -80,7 +89,7 @@ pub(super) fn open_directory(
         state_machine: Some(name),
         zone: Some(replica_config.zone),
         defers_retained_log: true,
-        shared_reserve: context.shared_reserve.clone(),
+        shared_reserve: context.node_disk.as_ref().map(|disk| disk.reserve.clone()),
         max_request_size: config.protocol.max_request_bytes as u64,
         ..crate::storage_options::create_storage_options(&config.storage)
     };
@@ -115,7 +124,16 @@ pub(super) fn open_directory(
         TieredStore::open(chunks, segments, context.archive.clone().map(|objects| objects as _))
             .map_err(|error| ReplicaError::Fatal(FatalError::Checkpoint(error.to_string())))?;
     let store = Arc::new(store);
-    let directory =
-        Directory { disk, writer, reader, preparer, scrubber, store, catch_up, key_file };
+    let directory = Directory {
+        disk,
+        journaled_disk,
+        writer,
+        reader,
+        preparer,
+        scrubber,
+        store,
+        catch_up,
+        key_file,
+    };
     Ok((stored_state, membership, directory))
 }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use vsrlog_executor::state_machine::StateMachine;
 use vsrlog_format::route::NodeId;
 use vsrlog_format::types::{ReplicaId, StateMachineName};
-use vsrlog_storage::{FileDisk, SharedReserve};
 use vsrlog_transport::{
     Counters, NodeTransport, PeerLoop, ReplicaTransport, ReplicaTransportConfig,
     TransportStatistics, Waker,
@@ -21,6 +20,7 @@ use super::network::{
     Attachment, NodeOwnership, configure_transport, handle_node_event, load_credentials,
     start_event_loops,
 };
+use super::node_disk::NodeDisk;
 use super::node_peers::NodePeers;
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
@@ -64,8 +64,7 @@ struct RunningNode {
     event_loops: Vec<EventLoop>,
     /// Each replica holds a clone until it has stopped.
     token: TaskToken,
-    /// It holds the lock of the node's directory.
-    reserve: SharedReserve,
+    disk: NodeDisk,
     replicas: Vec<Weak<Lifecycle>>,
     groups: GroupList,
 }
@@ -82,9 +81,8 @@ impl Node {
         let mut lifecycle = Lifecycle::new(thread_id, directory.clone());
         lifecycle.span = tracing::error_span!("node", id = id.0);
         let lifecycle = Arc::new(lifecycle);
-        let reserve =
-            FileDisk::open(directory).and_then(|disk| SharedReserve::open(Arc::new(disk)));
-        let reserve = reserve.map_err(|cause| lifecycle.convert_storage_error(cause))?;
+        let disk =
+            NodeDisk::open(directory).map_err(|cause| lifecycle.convert_storage_error(cause))?;
         // Each replica logs why the directory is unusable.
         let _ = remove_obsolete_files(&config.storage.runtime_directory);
         let memory_limit = find_memory_limit(config);
@@ -95,6 +93,11 @@ impl Node {
         let (leased_peers, dialing_transport) = (peers.clone(), Arc::clone(&transport));
         tasks.spawn_task(Role::Peers, async move |lifecycle| {
             leased_peers.follow_leases(&lifecycle, id, &dialing_transport).await;
+            Ok(())
+        });
+        let flushed_disk = disk.clone();
+        tasks.spawn_task(Role::Wal, async move |lifecycle| {
+            flushed_disk.run_flushes(&lifecycle).await;
             Ok(())
         });
         let (groups, (failure_log, failed_nodes)) =
@@ -110,7 +113,7 @@ impl Node {
             transport,
             event_loops,
             token: tasks.create_token(),
-            reserve,
+            disk,
             replicas: Vec::new(),
             groups,
         };
@@ -158,14 +161,14 @@ impl Node {
         let replica = self.check_group_config(group_config)?;
         let mut context =
             StartContext::new(group_config, replica, Tenancy::ManyGroups, &state_machine)?;
-        let reserve = lock_state(&self.state).as_ref().map(|node| node.reserve.clone());
-        let reserve =
-            reserve.filter(|_| !self.lifecycle.is_stopping()).ok_or(ReplicaError::NodeStopped)?;
+        let node_disk = lock_state(&self.state).as_ref().map(|node| node.disk.clone());
+        let node_disk =
+            node_disk.filter(|_| !self.lifecycle.is_stopping()).ok_or(ReplicaError::NodeStopped)?;
         // Any other directory may be on another file system.
         let node_directory = &self.config.get_node(self.id)?.data_directory;
         let is_on_own_disk = options.disk.is_none()
             && context.get_replica_config().data_directory.starts_with(node_directory);
-        context.shared_reserve = is_on_own_disk.then_some(reserve);
+        context.node_disk = is_on_own_disk.then_some(node_disk);
         let disk = directory::lock_existing_directory(&context, &options)?;
         // Messages would hold the credit of shared connections while the directory opens, so the attachment is last.
         context.start_replica(disk, None, &options, state_machine, |context| {

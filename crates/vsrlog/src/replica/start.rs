@@ -11,13 +11,12 @@ use vsrlog_format::storage::{ExecutableRecord, StoredState};
 use vsrlog_format::types::{ReplicaId, StateMachineName};
 use vsrlog_transport::BootSecret;
 
-use vsrlog_storage::{Disk, SharedReserve};
-
 use super::chunks::{DiskLoad, Pacer};
 use super::key_file::KeyFile;
 use super::lifecycle::Lifecycle;
 use super::memory_plan::{MemoryPlan, find_memory_limit};
 use super::network::Attachment;
+use super::node_disk::NodeDisk;
 use super::record_file::{RecordFile, find_record_with_added_voters};
 use super::workers;
 use super::{Replica, ReplicaError, ReplicaOptions, directory, monitor, validator_id};
@@ -33,7 +32,7 @@ pub(super) struct StartContext<'a> {
     pub(super) replica: ReplicaId,
     pub(super) tenancy: Tenancy,
     /// That of the node, if the data directory is within the node's.
-    pub(super) shared_reserve: Option<SharedReserve>,
+    pub(super) node_disk: Option<NodeDisk>,
     pub(super) boot_secret: BootSecret,
     pub(super) state_machine_name: StateMachineName,
     /// That of `config`, within the memory limit, and with the properties of the state machine.
@@ -90,7 +89,7 @@ impl<'a> StartContext<'a> {
     /// replica on the node that `attach` returns.
     pub(super) fn start_replica<S: StateMachine + Send + 'static>(
         self,
-        disk: Option<Arc<dyn Disk>>,
+        disk: Option<directory::LockedDisk>,
         key_file: Option<KeyFile>,
         options: &ReplicaOptions,
         mut state_machine: S,
@@ -145,7 +144,7 @@ impl<'a> StartContext<'a> {
             config,
             replica,
             tenancy,
-            shared_reserve: None,
+            node_disk: None,
             boot_secret: BootSecret(crate::random::generate_unique_number().to_le_bytes()),
             state_machine_name: name,
             protocol_config,

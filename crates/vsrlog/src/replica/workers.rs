@@ -11,6 +11,7 @@ use vsrlog_core::ReplicaStatus;
 use vsrlog_executor::ExecutorCommand;
 use vsrlog_executor::state_machine::StateMachine;
 use vsrlog_format::storage::{ReadCommand, WriteCommand};
+use vsrlog_storage::journal::JournaledDisk;
 use vsrlog_storage::{LogReader, LogWriter};
 use vsrlog_transport::{CorePlacer, ThreadClass};
 
@@ -55,8 +56,17 @@ pub(super) fn start_workers(
     state_machine: impl StateMachine + Send + 'static,
 ) -> Result<Replica, ReplicaError> {
     let Attachment { threads, transport, member_nodes, protocol, event_queues, node } = attachment;
-    let Directory { disk, writer, reader, preparer, scrubber, store, catch_up, key_file } =
-        directory;
+    let Directory {
+        disk,
+        journaled_disk,
+        writer,
+        reader,
+        preparer,
+        scrubber,
+        store,
+        catch_up,
+        key_file,
+    } = directory;
     let StartContext { config, replica, memory_limit, ref lifecycle, ref disk_load, .. } = context;
     let (role_publisher, role_watcher) = RolePublisher::new(&core.replica.get_status());
     let health_timeout = context.protocol_config.get_health_timeout();
@@ -74,12 +84,18 @@ pub(super) fn start_workers(
     let workers = TaskGroup::new(lifecycle, &threads);
     let mut builder =
         WorkerBuilder { context: &context, workers, protocol, status: Arc::clone(&status), store };
-    let writes = builder.start_writer(writer);
+    let writes = builder.start_writer(writer, journaled_disk.clone());
     let reads = builder.start_reader(reader, &disk, core.replayed_ops, core.stored_commit)?;
     let load = Arc::clone(disk_load);
     builder.workers.spawn_task(Role::Maintain, async move |lifecycle| {
         let result = storage_threads::run_maintenance(
-            &lifecycle, &*disk, preparer, scrubber, key_file, &load,
+            &lifecycle,
+            &*disk,
+            journaled_disk.as_deref(),
+            preparer,
+            scrubber,
+            key_file,
+            &load,
         );
         result.await.map_err(|cause| lifecycle.convert_storage_error(cause))
     });
@@ -178,11 +194,22 @@ pub(super) fn start_workers(
 }
 
 impl WorkerBuilder<'_> {
-    fn start_writer(&mut self, writer: LogWriter) -> UnboundedSender<WriteCommand> {
+    fn start_writer(
+        &mut self,
+        writer: LogWriter,
+        journaled_disk: Option<Arc<JournaledDisk>>,
+    ) -> UnboundedSender<WriteCommand> {
         let (sender, commands) = unbounded_channel();
         let (runner, load) = (Arc::clone(&self.protocol), Arc::clone(&self.context.disk_load));
         self.workers.spawn_task(Role::Wal, async move |lifecycle| {
-            let result = storage_threads::run_writer(&lifecycle, writer, commands, &runner, &load);
+            let result = storage_threads::run_writer(
+                &lifecycle,
+                writer,
+                journaled_disk.as_deref(),
+                commands,
+                &runner,
+                &load,
+            );
             result.await.map_err(|cause| lifecycle.convert_storage_error(cause))
         });
         sender

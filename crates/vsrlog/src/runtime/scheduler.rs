@@ -170,15 +170,19 @@ impl State {
         self.idle_threads.iter().all(|idle| idle.wake_time > time).then_some(time)
     }
 
-    /// Returns a thread whose last task is the next one, because its caches hold the data, or else the last one.
-    fn select_idle_thread(&mut self) -> Option<&mut IdleThread> {
+    /// Returns whether more tasks could start now than threads are waking up. If each thread woke only the next, a
+    /// scheduler would start one task for each latency of a wake-up.
+    fn has_unclaimed_task(&self, options: &SchedulerOptions, now: Instant) -> bool {
+        let free_count = options.max_active_count.saturating_sub(self.start_times.len());
+        let waking_count = self.idle_threads.iter().filter(|idle| idle.wake_time <= now).count();
+        self.ready_tasks.len().min(free_count) > waking_count
+    }
+
+    /// Returns a sleeping thread whose last task is the next one, because its caches hold the data, or else the last one.
+    fn select_idle_thread(&mut self, now: Instant) -> Option<&mut IdleThread> {
         let next_id = self.ready_tasks.front().copied();
-        let previous_index = self
-            .idle_threads
-            .iter()
-            .rposition(|idle| next_id.is_some() && idle.last_task_id == next_id);
-        let index = previous_index.or(self.idle_threads.len().checked_sub(1))?;
-        self.idle_threads.get_mut(index)
+        let sleeping_threads = self.idle_threads.iter_mut().filter(|idle| idle.wake_time > now);
+        sleeping_threads.max_by_key(|idle| next_id.is_some() && idle.last_task_id == next_id)
     }
 
     fn start_task(&mut self, now: Instant) -> (TaskId, TaskFuture, Waker) {
@@ -220,8 +224,9 @@ impl Shared {
     /// Wakes an idle thread if none would notice the next start in time.
     fn release_state(&self, mut state: MutexGuard<'_, State>) {
         let now = Instant::now();
-        if state.find_unattended_time(&self.options, now).is_some()
-            && let Some(idle) = state.select_idle_thread()
+        if (state.find_unattended_time(&self.options, now).is_some()
+            || state.has_unclaimed_task(&self.options, now))
+            && let Some(idle) = state.select_idle_thread(now)
         {
             idle.wake_time = now;
             let thread = idle.thread.clone();

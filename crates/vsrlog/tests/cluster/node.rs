@@ -14,7 +14,7 @@ use vsrlog::{
     CreateError, LogClient, OpNumber, PlainLog, Replica, ReplicaError, ReplicaId, ReplicaLocation,
     ReplicaOptions, Snapshot, StateMachine,
 };
-use vsrlog_storage::{FileDisk, StorageError};
+use vsrlog_storage::{FileDisk, LogIterator, StorageError};
 
 use crate::fixture::{
     RequestCounter, commit_requests, create_client_options, create_directory, get_count, wait_until,
@@ -208,6 +208,55 @@ async fn erased_replica_copies_only_its_own_group() {
                 subscription.next_record().await.unwrap().body == create_record(group_index, index)
             );
         }
+    }
+}
+
+fn list_journal_markers(group: &Config, id: NodeId) -> Vec<std::path::PathBuf> {
+    let entries = fs::read_dir(&group.replicas[id.to_index()].data_directory).unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.to_string_lossy().contains("/uses-journal-")).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn busy_groups_share_a_journal_and_recover_from_their_peers_if_it_is_lost() {
+    let mut deployment = Deployment::start(3);
+    let groups = [(); 16].map(|()| deployment.create_group(&ALL_NODES));
+    let start_groups = |deployment: &Deployment| {
+        groups.each_ref().map(|group| deployment.start_group(group, RequestCounter::default))
+    };
+    let replicas = start_groups(&deployment);
+    let clients = join_all(groups.iter().map(connect_client)).await;
+    let (deadline, mut request_count) = (Instant::now() + TEST_TIMEOUT, 0);
+    let markers = loop {
+        join_all(clients.iter().map(|client| commit_requests(client, request_count, 1))).await;
+        request_count += 1;
+        let list_markers = |group| list_journal_markers(group, NodeId(0));
+        let markers = Vec::from_iter(groups.iter().flat_map(list_markers));
+        if !markers.is_empty() {
+            break markers;
+        }
+        assert!(Instant::now() < deadline, "no group uses the journal");
+    };
+    drop(replicas);
+    deployment.nodes.clear();
+    assert!(groups.iter().all(|group| list_journal_markers(group, NodeId(0)).is_empty()));
+
+    markers.iter().for_each(|path| fs::write(path, "").unwrap());
+    deployment.nodes = ALL_NODES.map(|id| Node::start(&deployment.config, id).unwrap()).into();
+    let directory = markers[0].parent().unwrap();
+    let group = groups.iter().find(|group| group.replicas[0].data_directory == directory).unwrap();
+    drop(deployment.start_replica(group, NodeId(0), RequestCounter::default()));
+    let log = LogIterator::open(Arc::new(FileDisk::open_read_only(directory).unwrap())).unwrap();
+    assert!(log.get_stored_state().durable_state.is_empty);
+    drop(log);
+
+    let replicas = start_groups(&deployment);
+    wait_until("all replicas are ready", || {
+        replicas.iter().flatten().all(|replica| replica.get_status().is_ready())
+    })
+    .await;
+    for (group, client) in groups.iter().zip(&clients) {
+        assert_count(group, client, request_count).await;
     }
 }
 
