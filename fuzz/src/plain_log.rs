@@ -85,7 +85,7 @@ fn check_fetch_reply(reply: &[u8], expected: &[Record], first_op: OpNumber) {
     let is_trimmed = expected.first().is_some_and(|(position, _)| position.op < first_op);
     let (response, mut frames) = decode_message(reply).unwrap();
     assert_eq!(matches!(response, Response::Trimmed { .. }), is_trimmed);
-    let Response::Frames { mut first_index, is_truncated } = response else {
+    let Response::Frames { mut first_index, is_truncated, .. } = response else {
         return assert!(is_trimmed, "expected Response::Frames");
     };
     let (mut records, mut last_op) = (Vec::new(), OpNumber(u64::MAX));

@@ -197,6 +197,13 @@ impl Checksum {
         twox_hash::XxHash3_128::oneshot(bytes).into()
     }
 
+    /// Computes the checksum of the concatenation of `parts`.
+    pub fn compute_joined(parts: &[&[u8]]) -> Self {
+        let mut hasher = twox_hash::XxHash3_128::new();
+        parts.iter().for_each(|part| hasher.write(part));
+        hasher.finish_128().into()
+    }
+
     /// Returns the low 64 bits.
     pub fn to_u64(self) -> u64 {
         u128::from_le_bytes(self.0) as u64

@@ -105,6 +105,17 @@ pub trait Disk: Send + Sync {
     /// loss before [`Disk::sync_directory`], it has either name.
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()>;
 
+    /// Durably gives the file `name` the further name `new_name`, as a hard link does, and syncs its content. By default,
+    /// it fails with [`io::ErrorKind::Unsupported`], and large requests are then written twice.
+    fn link_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        let _ = (name, new_name);
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Returns the number of names of the file `name`. It has no default, because another [`Disk`] may have linked a file of
+    /// the same directory, and recycling that file would destroy history.
+    fn count_links(&self, name: &str) -> io::Result<u64>;
+
     /// Durably deletes the file `name`.
     fn delete_file(&self, name: &str) -> io::Result<()>;
 

@@ -57,6 +57,8 @@ struct MemoryFile {
     unreadable_blocks: BTreeSet<usize>,
     /// The name as of the last sync of the directory.
     durable_name: Option<String>,
+    /// Equal for the hard links of one file. Each has a copy of the blocks, which a write updates.
+    inode: Option<u64>,
 }
 
 impl MemoryFile {
@@ -156,7 +158,20 @@ impl DiskState {
     }
 
     fn count_used_bytes(&self) -> u64 {
-        self.files.values().map(|file| (file.blocks.len() * BLOCK_SIZE) as u64).sum()
+        let mut inodes = BTreeSet::new();
+        let files =
+            self.files.values().filter(|file| file.inode.is_none_or(|inode| inodes.insert(inode)));
+        files.map(|file| (file.blocks.len() * BLOCK_SIZE) as u64).sum()
+    }
+
+    /// Copies the blocks of the file `name` to its other hard links.
+    fn update_links(&mut self, name: &str) {
+        let Some(file) = self.files.get(name).filter(|file| file.inode.is_some()).cloned() else {
+            return;
+        };
+        for link in self.files.values_mut().filter(|link| link.inode == file.inode) {
+            *link = MemoryFile { durable_name: link.durable_name.take(), ..file.clone() };
+        }
     }
 }
 
@@ -407,6 +422,7 @@ impl MemoryDisk {
                     return Err(io::ErrorKind::StorageFull.into());
                 }
             }
+            state.update_links(name);
             Ok(())
         })
     }
@@ -474,6 +490,28 @@ impl Disk for MemoryDisk {
             state.files.insert(new_name.to_owned(), file);
             Ok(())
         })
+    }
+
+    fn link_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.run_operation(|state, is_interrupted| {
+            if state.files.contains_key(new_name) {
+                return Err(io::ErrorKind::AlreadyExists.into());
+            }
+            let new_inode = state.operation_count;
+            let file = state.get_file(name)?;
+            file.inode.get_or_insert(new_inode);
+            file.unsynced_blocks.clear();
+            let durable_name = (!is_interrupted).then(|| new_name.to_owned());
+            let link = MemoryFile { durable_name, ..file.clone() };
+            state.files.insert(new_name.to_owned(), link);
+            Ok(())
+        })
+    }
+
+    fn count_links(&self, name: &str) -> io::Result<u64> {
+        let mut state = self.lock_state();
+        let Some(inode) = state.get_file(name)?.inode else { return Ok(1) };
+        Ok(state.files.values().filter(|file| file.inode == Some(inode)).count() as u64)
     }
 
     fn delete_file(&self, name: &str) -> io::Result<()> {

@@ -194,7 +194,8 @@ impl Storage {
         pool.release_segments(segments.filter(|&other| {
             !(first_segment..=segment).contains(&other) && !preserved_logs.contains_segment(other)
         }));
-        let segments = Arc::new(HistoryFiles::new(Arc::clone(&disk), plain_disk));
+        let segments =
+            Arc::new(HistoryFiles::new(Arc::clone(&disk), plain_disk).with_log(Arc::clone(&pool)));
         let boot_log =
             Arc::new(BootLog::new(salt, superblock.sync_point.clone(), stored_sync_point));
         let mut reader = LogReader::new(disk, log.index).with_boot_log(Arc::clone(&boot_log));

@@ -177,6 +177,14 @@ impl Disk for Reserve {
         self.files.run_with_reserve(|| self.disk.write_unsynced_blocks(name, first_block, blocks))
     }
 
+    fn link_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.disk.link_file(name, new_name)
+    }
+
+    fn count_links(&self, name: &str) -> io::Result<u64> {
+        self.disk.count_links(name)
+    }
+
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
         self.files.run_with_reserve(|| self.disk.rename_file(name, new_name))
     }

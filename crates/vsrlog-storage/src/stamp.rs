@@ -66,7 +66,9 @@ impl Layout {
 }
 
 /// Iterates over the byte ranges between stamps that hold `content_offsets`.
-fn iter_content_ranges(mut content_offsets: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+pub(crate) fn iter_content_ranges(
+    mut content_offsets: Range<usize>,
+) -> impl Iterator<Item = Range<usize>> {
     std::iter::from_fn(move || {
         let remaining_size = SECTOR_CONTENT_SIZE - content_offsets.start % SECTOR_CONTENT_SIZE;
         let size = content_offsets.len().min(remaining_size);

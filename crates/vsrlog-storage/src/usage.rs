@@ -10,10 +10,11 @@ use vsrlog_checkpoint::history_store::TieredStore;
 use crate::chunks::{CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, list_stored_chunks};
 use crate::disk::{Block, Disk, count_blocks, read_surviving_blocks};
 use crate::error::StorageError;
-use crate::history_files::format_history_file_name;
+use crate::history_files::{format_history_file_name, list_link_names};
 use crate::inspection::DirectoryMetadata;
 use crate::record::RecordHeader;
 use crate::segment::{Position, format_segment_name};
+use crate::segment_map::format_map_name;
 use crate::superblock::{SUPERBLOCK_FILE_NAMES, Superblock, SuperblockFiles};
 
 /// The size of one read in the search for the end of the log: 256 KiB.
@@ -81,10 +82,13 @@ pub fn list_history_blocks(disk: Arc<dyn Disk>) -> Result<Vec<UsedBlocks>, Check
     };
     let mut used = Vec::new();
     for number in TieredStore::open(chunks, segments, None)?.list_held_numbers(&history) {
-        let file_name = format_history_file_name(number);
-        let blocks = 0..count_blocks(&*disk, &file_name)?;
-        if !blocks.is_empty() {
-            used.push(UsedBlocks { file_name, blocks, content: BlockContent::History });
+        let name = format_history_file_name(number);
+        let link_names = list_link_names(&*disk, &name)?;
+        for file_name in [format_map_name(&name), name].into_iter().chain(link_names) {
+            let blocks = 0..count_blocks(&*disk, &file_name)?;
+            if !blocks.is_empty() {
+                used.push(UsedBlocks { file_name, blocks, content: BlockContent::History });
+            }
         }
     }
     Ok(used)

@@ -29,6 +29,16 @@ pub fn encode_block(id: ChunkId, bytes: &[u8], index: usize, block: &mut [u8; BL
     checksum.copy_from_slice(&compute_checksum(id, index, payload));
 }
 
+/// Returns the checksum that [`encode_block`] gives block `index`, without a copy of a whole one.
+pub fn compute_block_checksum(id: ChunkId, bytes: &[u8], index: usize) -> [u8; CHECKSUM_SIZE] {
+    if let Some(payload) = bytes[index * PAYLOAD_SIZE..].get(..PAYLOAD_SIZE) {
+        return compute_checksum(id, index, payload);
+    }
+    let mut block = [0; BLOCK_SIZE];
+    encode_block(id, bytes, index, &mut block);
+    *block.first_chunk().expect("a block has a checksum")
+}
+
 /// Returns the payload of `block` if it is block `index` of chunk `id`.
 pub fn decode_block(id: ChunkId, index: usize, block: &[u8; BLOCK_SIZE]) -> Option<&[u8]> {
     let (checksum, payload) = block.split_at(CHECKSUM_SIZE);

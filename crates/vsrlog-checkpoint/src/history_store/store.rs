@@ -63,7 +63,19 @@ pub trait SegmentFiles: Send + Sync {
         Ok(())
     }
 
-    /// Returns the size of file `number`, or zero if it is missing.
+    /// Durably creates the file of segment `id` from other files that already have most of its `content`, and returns
+    /// whether it did. It calls `pace` before a write.
+    fn link_segment(
+        &self,
+        id: SegmentId,
+        content: &[u8],
+        pace: PaceFn<'_>,
+    ) -> Result<bool, CheckpointError> {
+        let _ = (id, content, pace);
+        Ok(false)
+    }
+
+    /// Returns the size of file `number` on the disk, or zero if it is missing.
     fn get_size(&self, number: u64) -> Result<u64, CheckpointError>;
 
     /// Durably deletes file `number`, if it exists.
@@ -275,13 +287,15 @@ impl TieredStore {
         pace: PaceFn<'_>,
     ) -> Result<(), CheckpointError> {
         lock(&self.segment_writers).begin_checkpoint_segment(id);
-        self.allocate_file(id, id.number, true)?;
-        let segment = BlockRange::cover_segment(id);
-        let mut parts = segment.iter_parts().map(|part| {
-            pace(part.get_size());
-            (part.blocks.start, id.encode_blocks(content, part.blocks.clone()))
-        });
-        self.files.write_parts(id.number, &mut parts)?;
+        if !self.run_file_creation(id, || self.files.link_segment(id, content, pace))? {
+            self.allocate_file(id, id.number, true)?;
+            let segment = BlockRange::cover_segment(id);
+            let mut parts = segment.iter_parts().map(|part| {
+                pace(part.get_size());
+                (part.blocks.start, id.encode_blocks(content, part.blocks.clone()))
+            });
+            self.files.write_parts(id.number, &mut parts)?;
+        }
         let state = &mut *self.lock_state();
         state.written.retain(|other| other.number != id.number);
         state.written.truncate(MAX_WRITTEN_COUNT - 1);
@@ -328,6 +342,17 @@ impl TieredStore {
         file_number: u64,
         may_use_reserve: bool,
     ) -> Result<(), CheckpointError> {
+        self.run_file_creation(id, || {
+            self.files.allocate_segment(file_number, id.get_object_size(), may_use_reserve)
+        })
+    }
+
+    /// Calls `create`, which may create a file of segment `id`, such that a later deletion finds that file.
+    fn run_file_creation<T>(
+        &self,
+        id: SegmentId,
+        create: impl FnOnce() -> Result<T, CheckpointError>,
+    ) -> Result<T, CheckpointError> {
         let record_file = || {
             let inventory = &mut self.lock_state().inventory;
             inventory.unlinked_end = inventory.unlinked_end.min(id.number);
@@ -337,8 +362,7 @@ impl TieredStore {
         if lock(&self.saved_inventory).1.unlinked_end > id.number {
             self.save_inventory()?;
         }
-        let result =
-            self.files.allocate_segment(file_number, id.get_object_size(), may_use_reserve);
+        let result = create();
         // The local worker may have passed the number before the file existed.
         record_file();
         result

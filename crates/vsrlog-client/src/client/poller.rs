@@ -91,6 +91,12 @@ impl Poller {
         &self.client
     }
 
+    /// Returns a poller for the same replicas, which first asks the sender of the last reply.
+    pub(super) fn create_sibling(&self) -> Self {
+        let poller = Self::new(self.client.clone(), None, self.time_limit);
+        Self { target: self.target, ..poller.with_preferred_replica(self.find_last_replica()) }
+    }
+
     /// Makes the first poll ask `replica` first.
     pub(super) fn with_preferred_replica(self, replica: Option<ReplicaId>) -> Self {
         let last_responder =

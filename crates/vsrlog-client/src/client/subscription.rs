@@ -2,7 +2,7 @@
 //!
 //! The only state is the position of the next record, and it is kept here. Every verified replica
 //! has the same committed records, so a failover is the same question to another replica, and can
-//! cause neither a gap nor a duplicate. At most one batch is fetched ahead of the consumer.
+//! cause neither a gap nor a duplicate. One batch is fetched ahead of the consumer, or [several](super::read_ahead) on a fast link.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -15,10 +15,11 @@ use bytes::Bytes;
 use vsrlog_client_core::{Execution, Reply};
 use vsrlog_executor::typed::EncodingError;
 use vsrlog_format::entry::{EntryKind, EntryRange};
-use vsrlog_format::types::{ReplicaId, Timestamp};
+use vsrlog_format::types::{OpNumber, ReplicaId, Timestamp};
 
 use super::fetch_size::FetchSize;
 use super::poller::{PollTarget, Poller, TimeLimit};
+use super::read_ahead::ReadAhead;
 use super::{Client, ClientError, Position, StreamCursor};
 
 /// A committed record of a `PlainLog`, or a committed request.
@@ -38,10 +39,18 @@ pub struct Record {
 pub(crate) struct Source {
     /// Asks for the records from a position on, with a suggested limit of their size.
     pub(crate) create_poll_target: fn(Position, usize) -> PollTarget,
-    /// Appends the records in the reply to that question, and returns the first position that it does not cover.
-    pub(crate) decode_reply: fn(Reply, &mut Vec<Record>) -> Result<Position, ClientError>,
+    pub(crate) decode_reply: fn(Reply) -> Result<FetchedRecords, ClientError>,
     /// Whether a position stays valid when only ops without records are trimmed after it.
     pub(crate) skips_trimmed_ops: bool,
+}
+
+/// The content of one reply.
+pub(crate) struct FetchedRecords {
+    pub(crate) records: Vec<Record>,
+    /// The first position that it does not cover.
+    pub(crate) end: Position,
+    /// The ops at which the next fetches will probably start, in ascending order.
+    pub(crate) next_ops: Vec<OpNumber>,
 }
 
 impl Source {
@@ -52,18 +61,18 @@ impl Source {
     };
 }
 
-fn decode_requests(reply: Reply, records: &mut Vec<Record>) -> Result<Position, ClientError> {
+fn decode_requests(reply: Reply) -> Result<FetchedRecords, ClientError> {
     let entries = EntryRange::decode(reply.body).map_err(|error| EncodingError {
         message: format!("the reply is not a range of entries: {error}"),
         execution: Execution::NotExecuted,
     })?;
     let requests = entries.iter().filter(|entry| entry.get_header().kind == EntryKind::Request);
-    records.extend(requests.map(|entry| Record {
+    let records = Vec::from_iter(requests.map(|entry| Record {
         position: entry.get_header().op.into(),
         timestamp: entry.get_header().timestamp,
         body: entry.get_body().clone(),
     }));
-    Ok((entries.get_last_op() + 1).into())
+    Ok(FetchedRecords { records, end: (entries.get_last_op() + 1).into(), next_ops: Vec::new() })
 }
 
 /// Committed records in log order, each once, from any replica and across failovers.
@@ -87,6 +96,7 @@ pub struct Subscription {
     /// The position of the last returned record.
     returned_position: Option<Position>,
     fetch_size: FetchSize,
+    read_ahead: ReadAhead,
     /// Since when the consumer has waited for the current fetch.
     wait_start_time: Option<Instant>,
 }
@@ -100,6 +110,7 @@ impl Subscription {
             buffer: VecDeque::new(),
             returned_position: None,
             fetch_size: FetchSize::default(),
+            read_ahead: ReadAhead::default(),
             wait_start_time: None,
         }
     }
@@ -107,7 +118,8 @@ impl Subscription {
     /// Fetches only from `replica`, and waits for it if it is down.
     pub fn with_replica(self, replica: ReplicaId) -> Self {
         let client = self.poller.get_client().clone();
-        Self { poller: Poller::new(client, Some(replica), TimeLimit::Silence), ..self }
+        let poller = Poller::new(client, Some(replica), TimeLimit::Silence);
+        Self { poller, read_ahead: ReadAhead::default(), ..self }
     }
 
     /// Returns the position from which a new subscription would return the same records.
@@ -173,16 +185,20 @@ impl Subscription {
         let cursor = &mut self.cursor;
         let position = cursor.get_fetch_position();
         let poll_target = create_poll_target(position, self.fetch_size.get_max_bytes());
+        let has_waited = self.wait_start_time.is_some();
         let wait_start_time = *self.wait_start_time.get_or_insert_with(Instant::now);
-        let reply = ready!(cursor.poll_reply(context, &mut self.poller, &poll_target))?;
+        let result = ready!(cursor.poll_reply(context, &mut self.poller, &poll_target));
+        // After an error or a change of the lineage, the polls that have started may be outdated.
+        let mut read_ahead = std::mem::take(&mut self.read_ahead);
+        let reply = result?;
         self.wait_start_time = None;
         let Some(reply) = reply else { return Poll::Ready(Ok(())) };
         // A smaller fetch would not shorten the replica's part of the wait, such as a read of the archive.
         let transfer_duration = self.poller.get_transfer_duration().unwrap_or(Duration::MAX);
-        self.fetch_size
-            .record_reply(reply.body.len(), wait_start_time.elapsed().min(transfer_duration));
-        let mut records = Vec::new();
-        let end = decode_reply(reply, &mut records)?;
+        let wait_duration = wait_start_time.elapsed().min(transfer_duration);
+        self.fetch_size.record_reply(reply.body.len(), wait_duration);
+        read_ahead.record_reply(reply.timeline, has_waited.then_some(wait_duration));
+        let FetchedRecords { mut records, end, next_ops } = decode_reply(reply)?;
         cursor.accept_items(
             &mut records,
             end,
@@ -195,7 +211,10 @@ impl Subscription {
             self.buffer.extend(records);
         }
         let position = cursor.get_fetch_position();
-        self.poller.start_poll(&create_poll_target(position, self.fetch_size.get_max_bytes()));
+        let create_target =
+            |position| create_poll_target(position, self.fetch_size.get_max_bytes());
+        read_ahead.start_polls(&mut self.poller, position, &next_ops, create_target);
+        self.read_ahead = read_ahead;
         Poll::Ready(Ok(()))
     }
 }

@@ -24,8 +24,8 @@ use super::format::{
 };
 use super::{LogBounds, Retention};
 use crate::client::{
-    Client, ClientError, CoalescedCall, Coalescer, PollTarget, Position, Record, Source,
-    Subscription,
+    Client, ClientError, CoalescedCall, Coalescer, FetchedRecords, PollTarget, Position, Record,
+    Source, Subscription,
 };
 use crate::config::Config;
 
@@ -261,14 +261,14 @@ fn encode_records(records: impl IntoIterator<Item: AsRef<[u8]>>) -> (Vec<u8>, us
     (bytes, record_count)
 }
 
-fn decode_records(reply: Reply, records: &mut Vec<Record>) -> Result<Position, ClientError> {
-    let Some((Response::Frames { mut first_index, is_truncated }, mut frames)) =
+fn decode_records(reply: Reply) -> Result<FetchedRecords, ClientError> {
+    let Some((Response::Frames { mut first_index, is_truncated, next_ops }, mut frames)) =
         decode_message(&reply.body)
     else {
         return Err(convert_failure(&reply.body));
     };
     // Without a frame, no op up to the applied one has a record.
-    let mut position = Position::from(reply.op);
+    let (mut position, mut records) = (Position::from(reply.op), Vec::new());
     while let Some(mut frame) = Frame::take_from(&mut frames) {
         position = Position::new(frame.op, std::mem::take(&mut first_index));
         while let Some(body) = take_record(&mut frame.records) {
@@ -277,7 +277,8 @@ fn decode_records(reply: Reply, records: &mut Vec<Record>) -> Result<Position, C
             position = position.to_next();
         }
     }
-    Ok(if is_truncated { position } else { (position.op + 1).into() })
+    let end = if is_truncated { position } else { (position.op + 1).into() };
+    Ok(FetchedRecords { records, end, next_ops })
 }
 
 /// Returns the payload of a successful reply.

@@ -112,10 +112,11 @@ pub enum Response {
     Offsets(BTreeMap<String, Position>),
     InvalidOffset(OffsetError),
     /// The reply to a `LimitedFetch`. The first frame starts at `first_index`. If `is_truncated`, the last
-    /// frame lacks the last records of its op.
+    /// frame lacks the last records of its op. The fetches of the next blocks start at `next_ops`, which is only a hint.
     Frames {
         first_index: u32,
         is_truncated: bool,
+        next_ops: Vec<OpNumber>,
     },
     /// Replaces a `Records` that would exceed the size limit. The read continues after its last record.
     TruncatedRecords,

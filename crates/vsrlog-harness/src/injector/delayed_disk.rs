@@ -99,6 +99,15 @@ impl<D: Disk> Disk for DelayedDisk<D> {
         self.inner.write_unsynced_blocks(name, first_block, blocks)
     }
 
+    fn link_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.delay.wait_for_duration();
+        self.inner.link_file(name, new_name)
+    }
+
+    fn count_links(&self, name: &str) -> io::Result<u64> {
+        self.inner.count_links(name)
+    }
+
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
         self.delay.wait_for_duration();
         self.inner.rename_file(name, new_name)

@@ -154,6 +154,15 @@ impl Disk for JournaledDisk {
         self.disk.rename_file(name, new_name)
     }
 
+    fn link_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.release_file(name)?;
+        self.disk.link_file(name, new_name)
+    }
+
+    fn count_links(&self, name: &str) -> io::Result<u64> {
+        self.disk.count_links(name)
+    }
+
     fn delete_file(&self, name: &str) -> io::Result<()> {
         self.release_file(name)?;
         self.disk.delete_file(name)

@@ -89,6 +89,10 @@ impl Disk for SparseDisk {
         self.memory.write_blocks(name, blocks.start, &zeros)
     }
 
+    fn count_links(&self, name: &str) -> io::Result<u64> {
+        self.memory.count_links(name)
+    }
+
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
         self.memory.rename_file(name, new_name)
     }

@@ -337,6 +337,10 @@ impl Disk for ObservedDisk {
         self.memory.write_blocks(name, first_block, blocks)
     }
 
+    fn count_links(&self, name: &str) -> io::Result<u64> {
+        self.memory.count_links(name)
+    }
+
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
         self.memory.rename_file(name, new_name)
     }

@@ -69,6 +69,10 @@ impl Disk for MachineDisk {
         self.run_call(|disk| disk.write_unsynced_blocks(name, first, blocks))
     }
 
+    fn count_links(&self, name: &str) -> io::Result<u64> {
+        self.run_call(|disk| disk.count_links(name))
+    }
+
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
         self.run_call(|disk| disk.rename_file(name, new_name))
     }

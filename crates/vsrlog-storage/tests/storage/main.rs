@@ -11,6 +11,7 @@ mod file_disk;
 mod fixture;
 mod history;
 mod journal;
+mod linked_segments;
 mod memory_disk;
 mod model;
 mod read_errors;

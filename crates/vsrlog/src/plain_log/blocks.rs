@@ -12,6 +12,7 @@ use bytes::Bytes;
 use vsrlog_checkpoint::checkpoint::{
     Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE,
 };
+use vsrlog_checkpoint::history_store::History;
 use vsrlog_format::format::FIRST_FORMAT;
 use vsrlog_format::types::OpNumber;
 
@@ -114,6 +115,15 @@ pub(super) fn read_block(
     // Any other reply would make a subscription skip records.
     (find_block(checkpoint, op)?.filter(is_next_block))
         .ok_or_else(|| CheckpointError::Fatal(format!("the checkpoint has no block with op {op}")))
+}
+
+/// Iterates over the last ops of the blocks from that of `op` on, as far as the index of the history is readable. It may
+/// include those of a wrapper's chunks.
+pub(super) fn iter_last_ops(history: &History, op: OpNumber) -> impl Iterator<Item = OpNumber> {
+    let keys = history
+        .iter_chunks(compose_key(op, 0)..=u128::MAX)
+        .map_while(|chunk| Some(chunk.ok()?.get_key()));
+    keys.filter(|&key| is_first_chunk(key)).map(get_last_op)
 }
 
 fn find_block(checkpoint: &Checkpoint, op: OpNumber) -> Result<Option<Vec<u8>>, CheckpointError> {

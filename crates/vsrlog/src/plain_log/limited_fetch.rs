@@ -1,15 +1,28 @@
 //! The reply to a fetch with a size limit.
 
+use vsrlog_format::types::OpNumber;
+
 use super::format::{FRAME_HEADER_SIZE, Frame, Response, encode_message, take_record};
 use crate::Position;
 
+/// A reply names the first ops of at most this many later blocks.
+pub(super) const MAX_NEXT_OP_COUNT: usize = 8;
+
 /// Returns the reply with the records of `frames` from `from` on, up to about `max_bytes`. It has at least one record
 /// if any remains, and truncates only the frame of that record.
-pub(super) fn encode_limited_frames(frames: &[u8], from: Position, max_bytes: usize) -> Vec<u8> {
+pub(super) fn encode_limited_frames(
+    frames: &[u8],
+    from: Position,
+    max_bytes: usize,
+    next_ops: Vec<OpNumber>,
+) -> Vec<u8> {
     let mut remainder = frames;
     let (frame, first_index) = loop {
         let Some(mut frame) = Frame::take_from(&mut remainder) else {
-            return encode_message(&Response::Frames { first_index: 0, is_truncated: false }, &[]);
+            return encode_message(
+                &Response::Frames { first_index: 0, is_truncated: false, next_ops },
+                &[],
+            );
         };
         let first_index = if frame.op == from.op { from.index } else { 0 };
         std::iter::from_fn(|| take_record(&mut frame.records))
@@ -19,7 +32,7 @@ pub(super) fn encode_limited_frames(frames: &[u8], from: Position, max_bytes: us
             break (frame, first_index);
         }
     };
-    encode_limited_reply(frame, first_index, remainder, max_bytes)
+    encode_limited_reply(frame, first_index, remainder, max_bytes, next_ops)
 }
 
 /// Returns the reply that starts with `frame`, whose first record has `first_index`, and continues with the frames in
@@ -29,6 +42,7 @@ pub(super) fn encode_limited_reply(
     first_index: u32,
     remainder: &[u8],
     max_bytes: usize,
+    next_ops: Vec<OpNumber>,
 ) -> Vec<u8> {
     let size = frame.records.len();
     if size > max_bytes {
@@ -41,7 +55,7 @@ pub(super) fn encode_limited_reply(
     let later_frames = take_prefix(remainder, max_bytes.saturating_sub(size), |bytes| {
         Frame::take_from(bytes).is_some()
     });
-    let mut reply = encode_message(&Response::Frames { first_index, is_truncated }, &[]);
+    let mut reply = encode_message(&Response::Frames { first_index, is_truncated, next_ops }, &[]);
     reply.reserve_exact(FRAME_HEADER_SIZE + frame.records.len() + later_frames.len());
     frame.append_to(&mut reply);
     reply.extend_from_slice(later_frames);
@@ -58,7 +72,7 @@ fn take_prefix(items: &[u8], max_bytes: usize, skip_item: fn(&mut &[u8]) -> bool
 
 #[cfg(test)]
 mod tests {
-    use vsrlog_format::types::{OpNumber, Timestamp};
+    use vsrlog_format::types::Timestamp;
 
     use super::super::format::{decode_message, encode_size};
     use super::*;
@@ -80,9 +94,9 @@ mod tests {
             (5, u32::MAX, usize::MAX, (0, false, vec![(7, 3)])),
         ] {
             let from = Position::new(OpNumber(op), index);
-            let reply = encode_limited_frames(&frames, from, max_bytes);
+            let reply = encode_limited_frames(&frames, from, max_bytes, Vec::new());
 
-            let Some((Response::Frames { first_index, is_truncated }, mut payload)) =
+            let Some((Response::Frames { first_index, is_truncated, .. }, mut payload)) =
                 decode_message(&reply)
             else {
                 panic!("expected Response::Frames");

@@ -166,6 +166,7 @@ impl IndexCache {
         checkpoint: &Checkpoint,
         from: Position,
         max_bytes: usize,
+        next_ops: &[OpNumber],
     ) -> Result<Option<Vec<u8>>, CheckpointError> {
         let Some((chunk, index)) = self.find_indexed_chunk(checkpoint, from.op)? else {
             return Ok(None);
@@ -183,7 +184,7 @@ impl IndexCache {
             let frame_size = record_size + (cursor.frame_end - cursor.offset) as usize;
             let (records, later_frames) = bytes.split_at(frame_size.min(bytes.len()));
             let frame = Frame { op: position.op, timestamp, records };
-            encode_limited_reply(frame, position.index, later_frames, max_bytes)
+            encode_limited_reply(frame, position.index, later_frames, max_bytes, next_ops.to_vec())
         }))
     }
 

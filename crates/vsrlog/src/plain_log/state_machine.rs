@@ -16,13 +16,15 @@ use vsrlog_format::format::{FIRST_FORMAT, FOURTH_FORMAT, SIXTH_FORMAT};
 use vsrlog_format::timeline::TimelineId;
 use vsrlog_format::types::{OpNumber, Timestamp};
 
-use super::blocks::{Block, NANOSECONDS_PER_MS, compose_key, read_block, write_blocks};
+use super::blocks::{
+    Block, NANOSECONDS_PER_MS, compose_key, iter_last_ops, read_block, write_blocks,
+};
 use super::fence::{Fence, admit_batches};
 use super::format::{
     FRAME_HEADER_SIZE, Frame, MAX_APPEND_BYTES, Query, Request, Response, WriterToken,
     decode_message, encode_message, take_record,
 };
-use super::limited_fetch::encode_limited_frames;
+use super::limited_fetch::{MAX_NEXT_OP_COUNT, encode_limited_frames};
 use super::migration::list_first_format_spans;
 use super::offsets::Offsets;
 use super::record_index::{IndexCache, RecordIndex, RecordRead};
@@ -271,6 +273,13 @@ impl PlainLog {
             .then(|| position.op.max(self.summary.trimmed_op + 1))
     }
 
+    /// Returns the ops at which the fetches of the next blocks start, after each block in memory from that of `op` on.
+    fn list_next_ops(&self, op: OpNumber) -> Vec<OpNumber> {
+        let next_ops =
+            self.blocks.range(self.count_blocks_through(op - 1)..).map(|block| block.last_op + 1);
+        next_ops.take_while(|&op| op <= self.summary.last_op).take(MAX_NEXT_OP_COUNT).collect()
+    }
+
     /// Answers a fetch or a read from the blocks in memory.
     fn read_from_memory(&self, position: Position, limit: ReadLimit) -> Vec<u8> {
         let Summary { trimmed_op, last_op, .. } = self.summary;
@@ -287,7 +296,12 @@ impl PlainLog {
             return encode_trimmed(first_op);
         }
         let ReadLimit::Count(max_count) = limit else {
-            return encode_frames(frames, position.max(first_op.into()), limit);
+            return encode_frames(
+                frames,
+                position.max(first_op.into()),
+                limit,
+                self.list_next_ops(first_op),
+            );
         };
         let read = RecordRead { from: position.max(first_op.into()), max_count, last_op };
         if first_op > last_op {
@@ -330,10 +344,15 @@ fn encode_trimmed(first_op: OpNumber) -> Vec<u8> {
 }
 
 /// Returns the reply to a fetch of `frames` that starts at `from`.
-fn encode_frames(frames: &[u8], from: Position, limit: ReadLimit) -> Vec<u8> {
+fn encode_frames(
+    frames: &[u8],
+    from: Position,
+    limit: ReadLimit,
+    next_ops: Vec<OpNumber>,
+) -> Vec<u8> {
     let frames = split_frames(frames, from.op).1;
     match limit {
-        ReadLimit::Bytes(max_bytes) => encode_limited_frames(frames, from, max_bytes),
+        ReadLimit::Bytes(max_bytes) => encode_limited_frames(frames, from, max_bytes, next_ops),
         _ => encode_message(&Response::Done, frames),
     }
 }
@@ -464,11 +483,21 @@ impl StateMachine for PlainLog {
             ReadLimit::Count(max_count) => Some(RecordRead { from, max_count, last_op }),
             ReadLimit::Block | ReadLimit::Bytes(_) => None,
         };
+        let (stored_op, unstored_ops) = (self.stored_op, self.list_next_ops(first_op));
         Ok(Some(Box::new(move || {
+            let mut next_ops = Vec::new();
+            if let ReadLimit::Bytes(_) = limit {
+                let history = checkpoint.get_history();
+                let stored_ops = iter_last_ops(&history, first_op)
+                    .take_while(|&op| op <= stored_op && op < last_op);
+                next_ops.extend(
+                    stored_ops.map(|op| op + 1).chain(unstored_ops).take(MAX_NEXT_OP_COUNT),
+                );
+            }
             if let ReadLimit::Bytes(max_bytes) = limit
                 && position.op == first_op
                 && let Some(reply) =
-                    index_cache.answer_stored_fetch(&checkpoint, from, max_bytes)?
+                    index_cache.answer_stored_fetch(&checkpoint, from, max_bytes, &next_ops)?
             {
                 return Ok(reply);
             }
@@ -484,7 +513,7 @@ impl StateMachine for PlainLog {
                     Ok(encode_trimmed(first_op))
                 }
                 Some(read) => index_cache.answer_stored_read(&checkpoint, read),
-                None => Ok(encode_frames(&frames, from, limit)),
+                None => Ok(encode_frames(&frames, from, limit, next_ops)),
             }
         })))
     }

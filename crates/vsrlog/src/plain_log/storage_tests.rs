@@ -358,3 +358,27 @@ fn limited_fetches_read_a_stored_block_whole_only_once() {
         );
     }
 }
+
+#[test]
+fn limited_fetch_names_the_next_blocks_in_memory_and_in_the_history() {
+    let mut driver = Driver::new(CURRENT_FORMAT, true);
+    // Each block has two ops, and the last one is open.
+    for index in 0..23 {
+        if index == 6 {
+            driver.take_checkpoint();
+        }
+        driver.apply_request(&Request::Append, &create_record(driver.op + 1, 200_000));
+    }
+    for (op, expected) in [(2, 3..19), (5, 7..23), (17, 19..24), (23, 0..0)] {
+        let from = OpNumber(op).into();
+        let query = encode_message(&Query::LimitedFetch { from, max_bytes: 1 << 20 }, &[]);
+
+        let job = driver.log.defer_read(&query, &driver.checkpoint).unwrap();
+        let reply = job.map_or_else(|| driver.log.read(&query), |job| job().unwrap());
+
+        let Some((Response::Frames { next_ops, .. }, _)) = decode_message(&reply) else {
+            panic!("expected Response::Frames");
+        };
+        assert_eq!(next_ops, Vec::from_iter(expected.step_by(2).map(OpNumber)), "from op {op}");
+    }
+}

@@ -102,6 +102,14 @@ impl Disk for PacedDisk {
         self.inner.discard_blocks(name, blocks)
     }
 
+    fn link_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.inner.link_file(name, new_name)
+    }
+
+    fn count_links(&self, name: &str) -> io::Result<u64> {
+        self.inner.count_links(name)
+    }
+
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
         self.inner.rename_file(name, new_name)
     }

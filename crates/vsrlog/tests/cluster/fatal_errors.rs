@@ -120,6 +120,10 @@ impl Disk for FaultyDisk {
         }
     }
 
+    fn count_links(&self, name: &str) -> io::Result<u64> {
+        self.inner.count_links(name)
+    }
+
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
         self.inner.rename_file(name, new_name)
     }

@@ -246,3 +246,64 @@ async fn large_op_arrives_in_parts_and_only_a_partial_batch_ends_within_it() {
         assert_eq!(subscription.get_position(), (first.op + 1).into());
     }
 }
+
+/// Each record has its number in each of its words.
+fn create_large_record(number: u64) -> Vec<u8> {
+    number.to_le_bytes().repeat(128)
+}
+
+async fn append_large_records(log: &LogClient, numbers: Range<u64>) -> Position {
+    let batches = numbers.step_by(200).map(|first| (first..first + 200).map(create_large_record));
+    let mut position = Position::default();
+    for batch in batches {
+        position = log.append_batch(batch).await.unwrap();
+    }
+    position
+}
+
+async fn receive_large_records(subscription: &mut Subscription, numbers: Range<u64>) {
+    for number in numbers {
+        let record = subscription.next_record().await.unwrap();
+        assert!(record.body == create_large_record(number), "record {number} is wrong");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_appends_share_the_files_of_the_log_and_survive_its_trimming() {
+    let mut cluster = TestCluster::create(3, PlainLog::default).unwrap();
+    let storage = &mut cluster.get_config_mut().storage;
+    (storage.log_retention_mib, storage.segment_size_mib) = (0, 4);
+    (storage.checkpoint_interval_mib, storage.checkpoint_rate_mib_s) = (Some(8), 1_024);
+    cluster.start_stopped_replicas().unwrap();
+    let log = LogClient::new(cluster.connect_client().await.unwrap());
+    let position = append_large_records(&log, 0..12_000).await;
+    append_large_records(&log, 12_000..32_000).await;
+    for (id, replica) in cluster.iter_replicas() {
+        wait_until("the log is trimmed", || replica.get_status().trimmed_op >= position.op).await;
+        let path = cluster.get_data_directory(id).join(vsrlog_storage::format_history_file_name(0));
+        assert!(path.with_extension("log-0").exists() && !path.exists(), "replica {id} has a copy");
+    }
+
+    // A new replica copies the segments from linked ones.
+    cluster.stop_all_replicas().unwrap();
+    let reader = vsrlog::read_log(cluster.get_data_directory(ReplicaId(0)));
+    assert_eq!(reader.unwrap().verify_data().unwrap().history.damaged_segments, []);
+    cluster.start_stopped_replicas().unwrap();
+    cluster.wait_until_ready().unwrap();
+    cluster.erase_replica(ReplicaId(2)).unwrap();
+    cluster.start_replica(ReplicaId(2)).unwrap();
+    cluster.wait_until_ready().unwrap();
+    for (id, _) in cluster.iter_replicas() {
+        receive_large_records(&mut log.subscribe(OpNumber(1)).with_replica(id), 0..32_000).await;
+    }
+
+    // Each stop interrupts the fetches that are ahead of the consumer, if that replica has them.
+    let mut subscription = log.subscribe(OpNumber(1));
+    receive_large_records(&mut subscription, 0..8_000).await;
+    for (id, first) in [(0, 8_000), (1, 16_000), (2, 24_000)] {
+        cluster.stop_replica(ReplicaId(id)).unwrap();
+        receive_large_records(&mut subscription, first..first + 8_000).await;
+        cluster.start_replica(ReplicaId(id)).unwrap();
+        cluster.wait_until_ready().unwrap();
+    }
+}

@@ -181,9 +181,9 @@ impl ManagedStore {
         }
     }
 
-    /// Follows the read, because only then is it known to have come from the local disk.
+    /// Follows the read, because only then is it known to have come from the local disk. An idle log has no writes to protect.
     fn pace_history_read(&self, size: usize) {
-        if size >= MIN_PACED_BYTES {
+        if size >= MIN_PACED_BYTES && self.context.disk_load.is_log_growing() {
             let StoreContext { lifecycle, history_pacer, .. } = &*self.context;
             let mut pacer = history_pacer.lock().unwrap_or_else(PoisonError::into_inner);
             let delay = pacer.schedule_operation(size, Instant::now());
