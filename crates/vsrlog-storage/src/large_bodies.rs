@@ -31,7 +31,7 @@ const MAX_CANDIDATE_COUNT: usize = 4;
 /// A segment must use at least this share of the size of a file, because it keeps whole files.
 const MIN_FILE_SHARE_DIVISOR: usize = 16;
 /// Fewer bytes do not repay the syncs of the links.
-const MIN_MATCHED_SIZE: usize = 4 << 20;
+pub(crate) const MIN_MATCHED_SIZE: usize = 4 << 20;
 
 #[derive(Clone)]
 struct LargeBody {

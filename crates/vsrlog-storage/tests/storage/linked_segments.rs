@@ -107,6 +107,24 @@ fn large_bodies_are_stored_once_and_outlive_the_log() {
 }
 
 #[test]
+fn spare_files_are_not_zero_filled_while_the_history_links_them() {
+    for is_linked in [true, false] {
+        let (mut fixture, id, content) = prepare_segment();
+        write_segment(&fixture, id, &content).unwrap();
+        if !is_linked {
+            write_segment(&fixture, SegmentId { number: 1, ..id }, &create_bytes(1, content.len()))
+                .unwrap();
+        }
+        fixture.save_checkpoint(fixture.log.len()).unwrap();
+
+        let written_bytes: usize =
+            std::iter::from_fn(|| fixture.storage.preparer.run_step().unwrap()).sum();
+
+        assert_eq!(written_bytes >> 20, if is_linked { 0 } else { 4 });
+    }
+}
+
+#[test]
 fn repetitive_bodies_are_linked() {
     let mut fixture = create_fixture();
     for first_number in (0..5_000_u64).step_by(100) {

@@ -1,0 +1,46 @@
+# Writing a large payload once
+
+## Problem
+
+With records of 1 KiB, the plain log reached 0.6 times the rate of `ultima_cluster`. Both filled the disk, and vsrlog wrote 2.1 bytes for each
+byte: one to the write-ahead log and one to the history. One subscription read at most 450 MB/s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The log's files become the history | They differ between replicas, so the archive, repairs, transfers and backups would all change. |
+| The log has only a reference, and the payload goes to the history | A segment has only committed records, and is named by its hash. |
+| Reflinks | ext4 has none, and the two formats have their checksums at different offsets. |
+| A segment's file is replaced by hard links to the log's files and a map | Chosen. Everything above `SegmentFiles` sees the same blocks, so no stored byte of earlier releases and no message changes. |
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How are the bodies found? | The log's writer keeps 116 bytes for each body of 16 KiB or more. A search of the segment proves each match with the client's checksum. | A hint from the state machine needs a new method, and a wrong one would damage every replica's copy. Comparing with the files would read what the link saves. |
+| How is a body recognized? | By the hash of 4 KiB after its first 64 bytes. | The first version used 32 bytes, which are equal in all records of the library's own benchmark. |
+| Who counts the users of a file? | The file system. `Disk::count_links` has no default, because a wrapper that reported 1 would recycle history. | Counts of our own must survive deletions out of order, resets and rolled-back files. The price is that a copy without hard links is five times as large. |
+| What protects the map? | The segment's own block checksums, which it stores. Each 64 blocks have a record of their own, so a read needs no cache, and damage stays local. | Recomputing the checksums would bless damaged data. |
+| How is damage repaired? | Blocks from a peer go to an ordinary file of the segment, which takes precedence where it is not zero. | Rewriting the whole segment would discard a block that is only unreadable for now. |
+
+A linked file cannot be recycled, so the log writes to newly allocated space, which costs a commit of the file system's journal for each record. Only
+a segment of at least 4 MiB whose bodies fill three quarters of their part of the log is linked. Small appends and the ledger keep recycling.
+
+These are still written twice: requests below 16 KiB, a request with several batches of a `LogWriter`, a request that spans two segments, and the replay after a restart.
+
+## The subscription
+
+The limit was the pacer of history reads, at four times `transfer_rate_mib_s` for an idle log. An idle log now has no pacing. The next limit
+was one block of 512 KiB for each round trip, because only the reply tells where the next block starts. A reply now names the first ops of eight blocks, and a
+consumer that waits on a fast link gets up to seven fetches ahead. Larger replies would have kept the read, the transfer and the consumer serial.
+
+## Measurements
+
+`vsrlog-compare` with three replicas and records of 1 KiB on one disk of a dedicated 32-vCPU machine, in alternating runs of 10 s without steal time.
+
+| System | Records/s | p99 (ms) | Written MB/s | Read back and compared (records/s) |
+|---|---|---|---|---|
+| Before | 188,000; 162,000 | 737; 1,012 | 1,202; 1,058 | 163,000; 181,000 |
+| Linked, with new files zero-filled until the first trim | 286,000; 262,000 | 274; 261 | 1,127; 1,024 | 704,000; 739,000 |
+| `ultima_cluster`, with a quarter of the records in flight | 240,000; 281,000 | 48; 45 | 769; 893 | |
+
+The zero-filling follows the rate of the log, and was a fifth of those writes. It now stops with the first link.
