@@ -67,8 +67,6 @@ groups on 100 nodes is the limit** for prompt changes. An index by node and a se
 
 ## What remains
 
-- A creation takes 2.1 to 2.4 s with a suspicion timeout of 3 s, and 64 together take 4.9 s. With 1.5 s it took about 1 s, of which 0.7 s passed before the first view. An election waits a third of the timeout after a boot. That wait could end once every voter is heard.
-- A repair or drain whose running target cannot catch up, as behind a partition, is never cancelled, and delays the other repairs of its group. A move for balance yields to them.
+[A later change](catalog-recovery.md) added deletion by epochs, growth, rebuilds, imports and two zones.
+
 - The catalog balances counts. Heartbeats could carry the load and the size of the largest groups.
-- The catalog has no backup, although the nodes' `groups.json` files together hold what a new one needs.
-- A backup is restored as a cluster of its own, and no cluster can become a group. Both need a formation whose members start from given directories.

@@ -3,6 +3,5 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** A group of one replica moved away and back, and all disks of the catalog then returned to older copies. The node deleted the group's only directory, which was intact.
 - **Cause:** If a directory had another replica id than the catalog's record, the node assumed that the directory was the older one.
-- **Fix:** A record with a lower generation does not replace the saved one. A restored catalog can reach that generation again, so a directory with another id is also renamed instead of deleted.
-- **Cost:** After a node returns with an old disk, an operator must delete such directories.
+- **Fix:** A node deletes a directory only if the record has an epoch of the group that is at least the directory's ([the design](../catalog-recovery.md)). Comparing generations was not enough, because a restored catalog reaches them again.
 - **Test:** The reproduction `groups-1`.

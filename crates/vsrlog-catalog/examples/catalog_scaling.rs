@@ -61,7 +61,10 @@ fn main() {
     let members = vec![create_location(0).to_member(ReplicaId(0), NodeId(0))];
     let route =
         GroupRoute { group_id: 1.into(), name: CATALOG_NAME.into(), generation: 0, members };
-    submit_request(&mut catalog, Request::Initialize { route, nodes: [].into() });
+    submit_request(
+        &mut catalog,
+        Request::Initialize { route, nodes: [].into(), is_rebuilt: false },
+    );
     for node in 0..NODE_COUNT {
         let report = NodeReport {
             state_machines: ["log".into()].into(),

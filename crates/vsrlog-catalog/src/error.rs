@@ -28,6 +28,8 @@ pub enum CatalogError {
     ConflictingGroup { name: String, existing: GroupSpecification },
     #[error("the group {name:?} was not created, because {shortage}")]
     NoRoom { name: String, shortage: Box<NodeShortage> },
+    #[error("node {node} cannot take a replica of the group: {nodes}")]
+    UnusableNode { node: NodeId, nodes: Box<NodeShortage> },
     #[error("{limit} groups already wait for their creation")]
     TooManyCreations { limit: usize },
     #[error("the deployment has no node {0}")]
@@ -39,6 +41,12 @@ pub enum CatalogError {
         expected.address, expected.zone
     )]
     MovedNode { node: NodeId, expected: NodeLocation },
+    #[error(
+        "the catalog is being rebuilt, and awaits the nodes {0:?}; restart them with the new cluster.toml, or drain those that are lost"
+    )]
+    Rebuilding(Vec<u16>),
+    #[error("the catalog has just been created, and does not know its nodes yet")]
+    Uninitialized,
     #[error("the request needs an operator certificate")]
     NotPermitted,
     #[error("the catalog has changed since the request was planned")]

@@ -13,8 +13,9 @@
 //! 1. **An initial directory is created at most once** for a group id and a node. [`GroupState::Forming`] names the
 //!    boots that may create one, and a formation that fails is repeated with another id.
 //! 2. **A group's membership is authoritative.** The catalog records a move as finished only after the group has.
-//! 3. **A node deletes a directory only for a tombstone** that names it, or if the catalog and the group agree that it
-//!    is of a former member. The catalog does not place a group on a node that has not confirmed its tombstone.
+//! 3. **A node deletes a directory only if the group has left it:** an operator has deleted the group, or an epoch that
+//!    is at least the directory's lacks its replica. That holds even if the catalog was rolled back. The catalog does not
+//!    place a group on a node that has not confirmed its tombstone.
 
 mod catalog;
 mod error;
@@ -22,6 +23,7 @@ mod membership_step;
 mod placement;
 mod planner;
 mod queries;
+mod rebuild;
 mod reconciler;
 mod records;
 
@@ -30,8 +32,8 @@ pub use self::error::{CatalogError, NodeShortage};
 pub use self::membership_step::{MembershipStep, plan_membership_step};
 pub use self::placement::{derive_replica_id, select_catalog_nodes};
 pub use self::queries::{Answer, Assignments, GroupLookup, NodeSummary, Query};
-pub use self::reconciler::{Action, LocalState, Reconciler};
+pub use self::reconciler::{Action, LocalState, Reconciler, StoredReplica, select_start_route};
 pub use self::records::{
-    CATALOG_NAME, GroupRecord, GroupSpecification, GroupState, HEARTBEAT_INTERVAL, Move,
-    NodeLocation, NodeRecord, NodeReport, NodeState, SILENCE_TIMEOUT,
+    CATALOG_NAME, FINAL_EPOCH, GroupRecord, GroupSpecification, GroupState, HEARTBEAT_INTERVAL,
+    Move, NodeLocation, NodeRecord, NodeReport, NodeState, SILENCE_TIMEOUT,
 };

@@ -1,10 +1,10 @@
-//! The steps of a move: add the target as a standby, exchange its role with the source's, remove the source, and tell
+//! The steps of a move: add the targets as standbys, exchange their roles with the sources', remove the sources, and tell
 //! the catalog.
 //!
 //! Any number of nodes may take steps at once, and each may pause for any time. A step is therefore planned from a
 //! record that the catalog had both before and after a quorum confirmed the membership, and is valid only in that
-//! membership's epoch. A delayed step can then at most add the target of a cancelled move as a standby, which the next
-//! step removes.
+//! membership's epoch. A delayed step can then at most add the targets of a cancelled move as standbys, which the next
+//! step removes, or finish a cancelled move without targets, whose result the next step records.
 
 use vsrlog_format::quorum::{Member, MemberRole, Membership};
 use vsrlog_format::route::RouteMember;
@@ -28,7 +28,7 @@ pub fn plan_membership_step(
     membership: &Membership,
     group: &GroupRecord,
 ) -> Option<MembershipStep> {
-    if earlier_group.state != group.state || !group.is_open() {
+    if earlier_group.state != group.state || !group.is_running() {
         return None;
     }
     let mut members = membership.get_members().to_vec();
@@ -38,37 +38,50 @@ pub fn plan_membership_step(
     if members.len() < membership.get_members().len() {
         return Some(MembershipStep::ChangeMembers(members));
     }
-    let &Move { id: move_id, ref source, ref target, is_cancelled } = group.find_move()?;
-    let finish_move = |is_moved| {
-        let group_id = group.route.group_id;
-        Some(MembershipStep::Report(Request::FinishMove { group_id, move_id, is_moved }))
+    let (group_id, epoch) = (group.route.group_id, membership.get_epoch());
+    let voters = members.iter().filter(|member| member.role != MemberRole::Standby);
+    let voters: Vec<_> = voters.map(RouteMember::from_member).collect::<Option<_>>()?;
+    let has_voters = |expected: Vec<&RouteMember>| {
+        expected.len() == voters.len() && expected.iter().all(|member| voters.contains(member))
     };
-    // Each result is an index into `members`, and whether that member votes or is only demoted.
-    let find_member = |expected| {
-        let index = members.iter().position(|member| is_same_member(member, expected))?;
-        Some((index, members[index].role != MemberRole::Standby))
-    };
-    match (find_member(source), find_member(target)) {
-        (Some((_, true)), None) if is_cancelled => return finish_move(false),
-        (Some((_, true)), None) => members.push(Member {
-            id: target.replica,
-            zone: target.zone,
-            role: MemberRole::Standby,
-            address: Some(target.to_member_address()),
-        }),
-        (Some((_, true)), Some((target_index, false))) if is_cancelled => {
-            members.remove(target_index);
+    let is_unmoved = has_voters(group.route.members.iter().collect());
+    let is_moved = has_voters(group.iter_next_members().collect());
+    let report = match group.find_move() {
+        Some(Move { sources, targets, is_cancelled: false, .. }) if is_unmoved && !is_moved => {
+            let is_absent =
+                |target: &&RouteMember| membership.find_member(target.replica).is_none();
+            members.extend(targets.iter().filter(is_absent).map(|target| Member {
+                id: target.replica,
+                zone: target.zone,
+                role: MemberRole::Standby,
+                address: Some(target.to_member_address()),
+            }));
+            if members.len() == membership.get_members().len() {
+                for member in &mut members {
+                    if sources.iter().any(|source| is_same_member(member, source)) {
+                        member.role = MemberRole::Standby;
+                    } else if targets.iter().any(|target| is_same_member(member, target)) {
+                        member.role = MemberRole::Voter;
+                    }
+                }
+            }
+            return Some(MembershipStep::ChangeMembers(members));
         }
-        (Some((source_index, true)), Some((target_index, false))) => {
-            members[source_index].role = MemberRole::Standby;
-            members[target_index].role = MemberRole::Voter;
+        Some(&Move { id: move_id, .. }) if is_unmoved || is_moved => {
+            Request::FinishMove { group_id, move_id, is_moved, epoch }
         }
-        (Some((source_index, false)), Some((_, true))) => _ = members.remove(source_index),
-        (None, Some((_, true))) => return finish_move(true),
-        // No step leads here, so an operator has changed the membership.
+        // A tombstone may wait for this epoch, or the catalog may have missed a change.
+        _ if Some(epoch) > group.epoch && !(is_unmoved && group.tombstones.is_empty()) => {
+            let generation = group.route.generation;
+            Request::RecordMembers { group_id, generation, epoch, members: voters }
+        }
         _ => return None,
-    }
-    Some(MembershipStep::ChangeMembers(members))
+    };
+    members.retain(|member| member.role != MemberRole::Standby);
+    Some(match members.len() < membership.get_members().len() {
+        true => MembershipStep::ChangeMembers(members),
+        false => MembershipStep::Report(report),
+    })
 }
 
 fn is_same_member(member: &Member, expected: &RouteMember) -> bool {

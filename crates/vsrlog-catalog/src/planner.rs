@@ -7,8 +7,8 @@ use vsrlog_format::route::{NodeId, RouteMember};
 use vsrlog_format::types::{Checksum, ClusterId, ReplicaId};
 
 use crate::catalog::{Catalog, Request};
-use crate::placement::Placement;
-use crate::records::{CATALOG_NAME, GroupRecord, GroupState, NodeState};
+use crate::placement::{Layout, Placement};
+use crate::records::{GroupRecord, GroupState, NodeState};
 
 /// Bounds the size of a plan, and the number of simultaneous formations.
 const MAX_REQUEST_COUNT: usize = 128;
@@ -30,9 +30,6 @@ pub(crate) fn plan_changes(
     replacement_timeout: Duration,
     nonce: u128,
 ) -> Vec<Request> {
-    if catalog.find_named_group(CATALOG_NAME).is_none() {
-        return Vec::new();
-    }
     let placement = Placement::new(catalog);
     let mut planner = Planner { catalog, placement, replacement_timeout, requests: Vec::new() };
     planner.plan_removals();
@@ -117,26 +114,44 @@ impl Planner<'_> {
                 }
             }
             GroupState::Moving(current_move) if !current_move.is_cancelled => {
-                let node = current_move.target.node;
-                let report = catalog.nodes[&node].report.as_ref();
+                let targets = || current_move.targets.iter().map(|target| target.node);
+                let is_failing = |node| {
+                    let report = catalog.nodes[&node].report.as_ref();
+                    self.is_leaving(node) || report.is_some_and(|report| !report.has_disk_space)
+                };
                 // A move may take any time, and must not delay a repair unless it is itself one that can advance.
                 let has_priority =
-                    self.is_leaving(current_move.source.node) && catalog.is_running(node);
-                if self.is_leaving(node)
+                    current_move.sources.iter().any(|source| self.is_leaving(source.node))
+                        && targets().all(|node| catalog.is_running(node));
+                if targets().any(is_failing)
                     || !has_priority && members.iter().any(|member| self.is_leaving(member.node))
-                    || report.is_some_and(|report| !report.has_disk_space)
                 {
-                    self.requests.push(Request::CancelMove { group_id, move_id: current_move.id });
+                    let (move_id, failed_target) = (current_move.id, None);
+                    self.requests.push(Request::CancelMove { group_id, move_id, failed_target });
                 }
             }
             GroupState::Active if catalog.has_running_majority(group) => {
                 let mut sources: Vec<_> =
                     members.iter().filter(|member| self.is_leaving(member.node)).collect();
                 sources.sort_by_key(|member| catalog.is_running(member.node));
-                if sources.is_empty() {
-                    return members.iter().all(|member| catalog.is_running(member.node));
+                if sources.is_empty()
+                    && members.iter().any(|member| !catalog.is_running(member.node))
+                {
+                    return false;
                 }
-                sources.into_iter().any(|source| self.plan_move(group, source, usize::MAX));
+                let is_whole = members.len() >= group.replica_count;
+                let replacements = sources.iter().filter(|_| is_whole).filter_map(|source| {
+                    let target = self.placement.select_target(group, source, usize::MAX)?;
+                    Some(Layout { sources: vec![source.node], targets: vec![target] })
+                });
+                let mut layouts: Vec<_> = replacements.collect();
+                if layouts.is_empty() {
+                    layouts.extend(self.placement.select_layout(group, !sources.is_empty()));
+                }
+                if layouts.is_empty() {
+                    return sources.is_empty() && is_whole;
+                }
+                layouts.into_iter().any(|layout| self.plan_layout(group, layout));
             }
             _ => {}
         }
@@ -150,25 +165,35 @@ impl Planner<'_> {
         source: &RouteMember,
         replica_limit: usize,
     ) -> bool {
-        // A move waits for the best target, because one to the second best would be followed by another.
-        let Some((replica, target)) = (self.placement.select_target(group, source, replica_limit))
-            .filter(|&(_, node)| self.placement.get_load(node).incoming_count < MAX_INCOMING_COUNT)
-        else {
+        self.placement.select_target(group, source, replica_limit).is_some_and(|target| {
+            self.plan_layout(group, Layout { sources: vec![source.node], targets: vec![target] })
+        })
+    }
+
+    /// Returns whether it has planned the move. That waits for busy targets, because a move to the second best would be
+    /// followed by another.
+    fn plan_layout(&mut self, group: &GroupRecord, Layout { sources, targets }: Layout) -> bool {
+        let is_busy = |node| self.placement.get_load(node).incoming_count >= MAX_INCOMING_COUNT;
+        if targets.iter().any(|&(_, node)| is_busy(node)) {
             return false;
-        };
-        let primary_count = usize::from(group.preferred_primary == source.node);
-        self.placement.update_load(source.node, |load| {
-            load.replica_count -= 1;
-            load.primary_count -= primary_count;
-        });
-        self.placement.update_load(target, |load| {
-            load.replica_count += 1;
-            load.primary_count += primary_count;
-            load.incoming_count += 1;
-        });
+        }
+        sources
+            .iter()
+            .for_each(|&node| self.placement.update_load(node, |load| load.replica_count -= 1));
+        for &(_, node) in &targets {
+            self.placement.update_load(node, |load| {
+                load.replica_count += 1;
+                load.incoming_count += 1;
+            });
+        }
+        if let Some(&(_, node)) = targets.last()
+            && sources.contains(&group.preferred_primary)
+        {
+            self.placement.update_load(group.preferred_primary, |load| load.primary_count -= 1);
+            self.placement.update_load(node, |load| load.primary_count += 1);
+        }
         let (group_id, generation) = (group.route.group_id, group.route.generation);
-        let source = source.node;
-        self.requests.push(Request::StartMove { group_id, generation, source, target, replica });
+        self.requests.push(Request::StartMove { group_id, generation, sources, targets });
         true
     }
 

@@ -12,7 +12,9 @@ use crate::catalog::{Catalog, Request};
 use crate::error::{CatalogError, NodeShortage};
 use crate::placement::Placement;
 use crate::planner::plan_changes;
-use crate::records::{CATALOG_NAME, GroupRecord, GroupState, NodeRecord, NodeState};
+use crate::records::{
+    CATALOG_NAME, GroupRecord, GroupSpecification, GroupState, NodeRecord, NodeState,
+};
 
 /// The number of groups in one answer.
 const MAX_PAGE_SIZE: usize = 256;
@@ -23,6 +25,8 @@ const MAX_PAGE_SIZE: usize = 256;
 pub enum Query {
     /// [`Answer::Lookup`] of a name.
     FindName(String),
+    /// [`Answer::Acceptance`] if `name` is free, `node` can take a replica, and other nodes can take the rest.
+    CheckImport { name: String, specification: GroupSpecification, node: NodeId },
     /// [`Answer::Groups`] with the record of this id, if there is one.
     FindGroup(ClusterId),
     /// [`Answer::Groups`] with the next ones by name after `after_name` whose names start with `prefix`.
@@ -44,6 +48,9 @@ pub enum Answer {
     Nodes(Vec<NodeSummary>),
     Assignments(Assignments),
     Plan(Vec<Request>),
+    Acceptance,
+    /// The answer to any query that the catalog refuses.
+    Refusal(CatalogError),
 }
 
 /// What the catalog has under a name.
@@ -64,6 +71,8 @@ pub struct Assignments {
     pub generation: u64,
     /// Whether `groups` has all of those records.
     pub is_complete: bool,
+    /// Whether the catalog is being rebuilt, and awaits this node's [`Request::RestoreRecords`].
+    pub awaits_records: bool,
 }
 
 /// A node, and what the catalog has placed on it.
@@ -80,12 +89,27 @@ pub struct NodeSummary {
     pub replica_count: usize,
     /// If it is draining, the number of its replicas that no other node can take.
     pub unmovable_count: usize,
+    /// Whether it has a replica of the catalog, or is getting one.
+    pub has_catalog: bool,
+    /// Whether the catalog is being rebuilt, and awaits its records.
+    pub is_awaited: bool,
 }
 
 impl Catalog {
     /// Answers `query`.
     pub fn execute_query(&self, query: Query) -> Answer {
         match query {
+            Query::ListNodes => Answer::Nodes(self.list_nodes()),
+            Query::ListAssignments { node, generation } => {
+                Answer::Assignments(self.list_assignments(node, generation))
+            }
+            _ if !self.awaited_nodes.is_empty() => Answer::Refusal(self.create_rebuild_error()),
+            // It may be about to be rebuilt.
+            _ if self.groups.is_empty() => Answer::Refusal(CatalogError::Uninitialized),
+            Query::CheckImport { name, specification, node } => {
+                let result = self.check_import(name, &specification, node);
+                result.map_or_else(Answer::Refusal, |()| Answer::Acceptance)
+            }
             Query::FindName(name) => Answer::Lookup(self.look_up_name(name)),
             Query::FindGroup(id) => Answer::Groups(Vec::from_iter(self.groups.get(&id).cloned())),
             Query::ListGroups { prefix, after_name } => {
@@ -97,10 +121,6 @@ impl Catalog {
                     .take_while(|(name, _)| name.starts_with(&prefix));
                 let groups = entries.map(|(_, group_id)| self.groups[group_id].clone());
                 Answer::Groups(groups.take(MAX_PAGE_SIZE).collect())
-            }
-            Query::ListNodes => Answer::Nodes(self.list_nodes()),
-            Query::ListAssignments { node, generation } => {
-                Answer::Assignments(self.list_assignments(node, generation))
             }
             Query::PlanChanges { replacement_timeout, nonce } => {
                 Answer::Plan(plan_changes(self, replacement_timeout, nonce))
@@ -114,18 +134,48 @@ impl Catalog {
             return Ok(GroupLookup::Placed(Box::new(group.clone())));
         }
         let pending = self.pending_groups.get(&name).ok_or(CatalogError::UnknownGroup(name))?;
-        // Before its initialization, the catalog does not know all nodes.
-        let placement = self.find_named_group(CATALOG_NAME).map(|_| Placement::new(self));
-        let result = placement.map(|placement| placement.select_nodes(&pending.specification));
-        Ok(GroupLookup::Pending(result.and_then(Result::err)))
+        Ok(GroupLookup::Pending(Placement::new(self).select_nodes(&pending.specification).err()))
+    }
+
+    fn check_import(
+        &self,
+        name: String,
+        specification: &GroupSpecification,
+        node: NodeId,
+    ) -> Result<(), CatalogError> {
+        if let Some(existing) = self.find_specification(&name, specification)? {
+            return Err(CatalogError::ConflictingGroup { name, existing });
+        }
+        let placement = Placement::new(self);
+        let nodes = placement.describe_shortage(specification);
+        if let Err(shortage) = placement.select_nodes(specification) {
+            Err(CatalogError::NoRoom { name, shortage })
+        } else if !nodes.usable_nodes.contains(&node) {
+            Err(CatalogError::UnusableNode { node, nodes })
+        } else {
+            Ok(())
+        }
     }
 
     fn list_nodes(&self) -> Vec<NodeSummary> {
+        let own_group = self.find_named_group(CATALOG_NAME);
         let create_summary = |(&id, record): (&NodeId, &NodeRecord)| {
-            let (record, is_running) = (record.clone(), self.is_running(id));
-            (id, NodeSummary { id, record, is_running, replica_count: 0, unmovable_count: 0 })
+            let summary = NodeSummary {
+                id,
+                record: record.clone(),
+                is_running: self.is_running(id),
+                replica_count: 0,
+                unmovable_count: 0,
+                has_catalog: own_group.is_some_and(|group| group.has_member(id)),
+                is_awaited: self.awaited_nodes.contains(&id),
+            };
+            (id, summary)
         };
         let mut summaries: BTreeMap<_, _> = self.nodes.iter().map(create_summary).collect();
+        // The records may have unknown nodes until the rebuild ends.
+        if !self.awaited_nodes.is_empty() {
+            return summaries.into_values().collect();
+        }
         let placement = Placement::new(self);
         for group in self.groups.values() {
             for member in group.iter_members() {
@@ -135,7 +185,8 @@ impl Catalog {
                 let is_unmovable = summary.record.state == NodeState::Draining
                     && group.state == GroupState::Active
                     && !group.tombstones.keys().any(|&node| self.is_running(node))
-                    && placement.select_target(group, member, usize::MAX).is_none();
+                    && placement.select_target(group, member, usize::MAX).is_none()
+                    && placement.select_layout(group, true).is_none();
                 summary.unmovable_count += usize::from(is_unmovable);
             }
         }
@@ -143,6 +194,10 @@ impl Catalog {
     }
 
     fn list_assignments(&self, node: NodeId, generation: u64) -> Assignments {
+        if !self.awaited_nodes.is_empty() {
+            let (groups, awaits_records) = (Vec::new(), self.awaited_nodes.contains(&node));
+            return Assignments { groups, generation: 0, is_complete: false, awaits_records };
+        }
         let mut groups = Vec::new();
         if generation < self.generation {
             groups.extend(self.groups.values().filter(|group| {
@@ -156,6 +211,7 @@ impl Catalog {
             groups: groups.into_iter().take(MAX_PAGE_SIZE).cloned().collect(),
             generation: next_generation.map_or(self.generation, |generation| generation - 1),
             is_complete: next_generation.is_none(),
+            awaits_records: false,
         }
     }
 }

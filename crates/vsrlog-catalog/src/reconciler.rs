@@ -1,15 +1,32 @@
 //! Decides what one boot of a node does about each of its groups.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use vsrlog_format::quorum::Membership;
-use vsrlog_format::route::NodeId;
-use vsrlog_format::types::{BootId, ClusterId, ReplicaId};
+use vsrlog_format::quorum::{MemberRole, Membership};
+use vsrlog_format::route::{GroupRoute, NodeId, RouteMember};
+use vsrlog_format::types::{BootId, ClusterId, Epoch, ReplicaId};
 
 use crate::catalog::Request;
 use crate::membership_step::plan_membership_step;
 use crate::queries::{Assignments, Query};
-use crate::records::{GroupRecord, GroupState};
+use crate::records::{FINAL_EPOCH, GroupRecord, GroupState};
+
+/// A preferred primary that is shutting down, or that has just lost its role for lagging, does not get it back at once.
+const HANDOVER_DELAY: Duration = Duration::from_secs(2);
+/// A move is cancelled if its primary has no link to a target for this long.
+const TARGET_TIMEOUT: Duration = Duration::from_secs(10);
+/// The number of records in one [`Request::RestoreRecords`].
+const MAX_RESTORED_COUNT: usize = 256;
+
+/// What the directory of a group says about its replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredReplica {
+    /// Its id.
+    pub id: ReplicaId,
+    /// The epoch of its membership.
+    pub epoch: Epoch,
+}
 
 /// What a node has of a group.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,18 +54,56 @@ pub enum LocalState {
 /// What a node does about one group. It runs one action for a group at a time.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Create the initial directory, atomically.
+    /// Create the initial directory, atomically, and start the replica. Its disk can then be trusted.
     Format,
     /// Start the replica. Without a directory, it copies the state from its peers.
     Start,
-    /// Stop the replica, and delete its directory durably.
-    Delete,
+    /// Stop the replica, read its directory, and delete that durably unless its epoch is above this one. Without an epoch,
+    /// the formation was abandoned, and the directory must have no request of a client.
+    Delete(Option<Epoch>),
+    /// Like [`Self::Report`], for a move whose target the primary does not reach.
+    CancelMove(Request),
     /// Submit this request, and pass it to [`Reconciler::handle_reply`] once the catalog has answered.
     Report(Request),
     /// Take the step that [`plan_membership_step`] returns for a confirmed membership.
     ChangeMembers,
     /// Make this replica the primary.
     HandOver(ReplicaId),
+}
+
+impl Action {
+    /// Returns the time for which [`Reconciler::select_action`] must keep returning this action before it runs.
+    pub fn get_delay(&self) -> Duration {
+        match self {
+            Self::HandOver(_) => HANDOVER_DELAY,
+            Self::CancelMove(_) => TARGET_TIMEOUT,
+            _ => Duration::ZERO,
+        }
+    }
+}
+
+/// Returns the route with which the replica of `group` on `node` starts, if its directory has `stored_membership`.
+///
+/// One of at most two voters waits for every other member of that route, because those may know a later epoch. The route
+/// therefore has only voters of the latest known epoch. The target of a move may be empty, and its source may be gone.
+pub fn select_start_route(
+    group: &GroupRecord,
+    node: NodeId,
+    stored_membership: Option<&Membership>,
+) -> GroupRoute {
+    let mut route = group.to_complete_route();
+    let Some(membership) = stored_membership else { return route };
+    let own_member = route.find_member(node).cloned();
+    route.members = match Some(membership.get_epoch()) > group.epoch.max(Some(Epoch(0))) {
+        true => (membership.get_members().iter())
+            .filter(|member| member.role != MemberRole::Standby)
+            .filter_map(RouteMember::from_member)
+            .collect(),
+        false => group.route.members.clone(),
+    };
+    route.members.retain(|member| member.node != node);
+    route.members.extend(own_member);
+    route
 }
 
 /// The records of a node's groups. The node saves them before it acts on them, so that it can start its replicas
@@ -104,6 +159,18 @@ impl Reconciler {
         Query::ListAssignments { node: self.node, generation: self.generation }
     }
 
+    /// Returns the requests to submit, in order, if [`Assignments::awaits_records`] is set.
+    pub fn create_restore_requests(&self) -> Vec<Request> {
+        let (node, groups) = (self.node, Vec::from_iter(self.groups.values().cloned()));
+        let chunks = groups.chunks(MAX_RESTORED_COUNT).chain([&[][..]]);
+        let create_request = |groups: &[GroupRecord]| Request::RestoreRecords {
+            node,
+            groups: groups.to_vec(),
+            is_last: groups.is_empty(),
+        };
+        chunks.map(create_request).collect()
+    }
+
     /// Records the answer to a linearizable read. A group that the catalog does not mention keeps running.
     pub fn handle_assignments(&mut self, assignments: Assignments) {
         // The catalog's generation decreases only if all of its disks were rolled back.
@@ -112,8 +179,9 @@ impl Reconciler {
         for group in assignments.groups {
             let group_id = group.route.group_id;
             // After such a rollback, the saved record is the current one.
-            let saved_generation = self.groups.get(&group_id).map(|saved| saved.route.generation);
-            if saved_generation > Some(group.route.generation) && !group.is_catalog() {
+            let saved = self.groups.get(&group_id);
+            if saved.is_some_and(|saved| saved.is_later_than(&group)) && !group.is_catalog() {
+                self.unconfirmed_ids.insert(group_id);
                 continue;
             }
             if !group.is_forming() {
@@ -149,38 +217,41 @@ impl Reconciler {
     }
 
     /// Returns the next action for the group `group_id`, for which none is in progress. The caller must attempt it.
-    /// `stored_replica` is the id in its directory, if the node has read that.
+    /// `stored_replica` is absent unless the node has read the directory.
     pub fn select_action(
         &mut self,
         group_id: ClusterId,
         local: &LocalState,
-        stored_replica: Option<ReplicaId>,
+        stored_replica: Option<StoredReplica>,
     ) -> Option<Action> {
         let (node, group) = (self.node, self.groups.get(&group_id)?);
         let is_ready =
             matches!(local, LocalState::Primary { .. } | LocalState::Backup { is_ready: true });
+        // The group's own membership is authoritative.
+        let is_ahead =
+            stored_replica.zip(group.epoch).is_some_and(|(stored, epoch)| stored.epoch > epoch);
+        let delete_removed_replica = Some(Action::Delete(Some(FINAL_EPOCH)));
         if let Some(&generation) = group.tombstones.get(&node) {
             return match local {
                 _ if self.unconfirmed_ids.contains(&group_id) => None,
                 LocalState::Absent => {
                     Some(Action::Report(Request::ConfirmDeletion { group_id, node, generation }))
                 }
-                // The group's own membership is authoritative.
-                _ if is_ready && group.state != GroupState::Deleted => None,
-                _ => Some(Action::Delete),
+                LocalState::Removed => delete_removed_replica,
+                _ => (!is_ahead).then_some(Action::Delete(group.epoch)),
             };
         }
         let Some(member) = group.iter_members().find(|member| member.node == node) else {
-            return (*local == LocalState::Removed).then_some(Action::Delete);
+            return delete_removed_replica.filter(|_| *local == LocalState::Removed);
         };
         // An old copy of the disk can have a replica whose tombstone has long been confirmed.
-        let is_obsolete = match self.unconfirmed_ids.contains(&group_id) {
-            true => self.is_synchronized && *local == LocalState::Removed,
-            false => stored_replica.is_some_and(|id| id != member.replica) && !is_ready,
-        };
-        if is_obsolete {
-            return Some(Action::Delete);
-        } else if self.is_unlisted(group_id) && *local == LocalState::Absent {
+        if !self.unconfirmed_ids.contains(&group_id) {
+            if stored_replica.is_some_and(|stored| stored.id != member.replica) && !is_ahead {
+                return Some(Action::Delete(group.epoch));
+            }
+        } else if self.is_synchronized && *local == LocalState::Removed {
+            return delete_removed_replica;
+        } else if self.is_synchronized && *local == LocalState::Absent {
             self.groups.remove(&group_id);
             return None;
         }
@@ -205,7 +276,18 @@ impl Reconciler {
             }
             (_, LocalState::Backup { .. }) => None,
             (_, LocalState::Primary { membership, linked_replicas }) => {
-                if plan_membership_step(group, membership, group).is_some() {
+                let is_unlinked = |target: &&RouteMember| {
+                    let member = membership.find_member(target.replica);
+                    member.is_some_and(|member| member.role == MemberRole::Standby)
+                        && !linked_replicas.contains(&target.replica)
+                };
+                if let Some(current_move) = group.find_move().filter(|other| !other.is_cancelled)
+                    && let Some(target) = current_move.targets.iter().find(is_unlinked)
+                {
+                    let (move_id, failed_target) = (current_move.id, Some(target.node));
+                    let request = Request::CancelMove { group_id, move_id, failed_target };
+                    return Some(Action::CancelMove(request));
+                } else if plan_membership_step(group, membership, group).is_some() {
                     return Some(Action::ChangeMembers);
                 }
                 let successor = group.route.find_member(group.preferred_primary)?.replica;

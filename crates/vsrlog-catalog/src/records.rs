@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use vsrlog_format::route::{GroupRoute, NodeId, RouteMember};
-use vsrlog_format::types::{BootId, ReplicaId};
+use vsrlog_format::types::{BootId, Epoch, ReplicaId};
 
 /// The name in the route of the catalog's own group. No other group can have it.
 pub const CATALOG_NAME: &str = "";
+/// The epoch in the record of a group that an operator has deleted.
+pub const FINAL_EPOCH: Epoch = Epoch(u32::MAX);
 /// The interval at which each node submits a [`NodeReport`].
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A node without a report for this long is *silent*. It gets no new replicas, and keeps those that it has.
@@ -83,16 +85,16 @@ pub struct GroupSpecification {
     pub replica_count: usize,
 }
 
-/// The replacement of one member of a group.
+/// A change of a group's voters, which all takes effect in one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
     /// The generation in which it started.
     pub id: u64,
-    /// The member that leaves.
-    pub source: RouteMember,
-    /// The member that joins.
-    pub target: RouteMember,
-    /// Whether the move is undone, unless `target` has already become a voter.
+    /// The members that leave.
+    pub sources: Vec<RouteMember>,
+    /// The members that join.
+    pub targets: Vec<RouteMember>,
+    /// Whether the move is undone, unless the voters have already changed.
     pub is_cancelled: bool,
 }
 
@@ -112,7 +114,7 @@ pub enum GroupState {
     },
     /// It runs on the members of its route.
     Active,
-    /// It runs, and replaces a member.
+    /// It runs, and changes its members.
     Moving(Move),
     /// It has no members, and its record stays until each tombstone is confirmed.
     Deleted,
@@ -123,17 +125,44 @@ pub enum GroupState {
 pub struct GroupRecord {
     /// Its voters, as of the last finished move. The generation is that of the last change of this record.
     pub route: GroupRoute,
+    /// An epoch of the group in which `route` had all of its members. A directory with an earlier one and another
+    /// replica is obsolete, whatever has happened to the catalog. `None` if no client could ever open the group.
+    pub epoch: Option<Epoch>,
     /// The name of its state machine.
     pub state_machine: String,
+    /// The number of voters that its creator has chosen. It has one more if that number is odd in two zones.
+    pub replica_count: usize,
     /// Its phase.
     pub state: GroupState,
     /// The member that should be its primary.
     pub preferred_primary: NodeId,
     /// The nodes that must delete their directory of this group, each with the generation of that decision.
     pub tombstones: BTreeMap<NodeId, u64>,
+    /// The targets that the primary could not reach since the last successful move, the most recent last.
+    pub failed_targets: Vec<NodeId>,
 }
 
 impl GroupRecord {
+    /// Returns the record of a group that runs on `route`, which must have a member, and has not moved.
+    pub fn new(route: GroupRoute, specification: GroupSpecification) -> Self {
+        Self {
+            preferred_primary: route.members[0].node,
+            route,
+            epoch: Some(Epoch(0)),
+            state_machine: specification.state_machine,
+            replica_count: specification.replica_count,
+            state: GroupState::Active,
+            tombstones: BTreeMap::new(),
+            failed_targets: Vec::new(),
+        }
+    }
+
+    /// Returns whether this record is later than `other`, which has the same group id. A catalog that was rolled back
+    /// reaches its generations again, so the group's own epoch decides first.
+    pub fn is_later_than(&self, other: &Self) -> bool {
+        (self.epoch, self.route.generation) > (other.epoch, other.route.generation)
+    }
+
     /// Returns the move that is in progress.
     pub fn find_move(&self) -> Option<&Move> {
         match &self.state {
@@ -142,12 +171,25 @@ impl GroupRecord {
         }
     }
 
-    /// Iterates over the members of the route and the target of a move.
+    /// Iterates over the members of the route and the targets of a move.
     pub fn iter_members(&self) -> impl Iterator<Item = &RouteMember> {
-        self.route.members.iter().chain(self.find_move().map(|current_move| &current_move.target))
+        let targets = self.find_move().into_iter().flat_map(|current_move| &current_move.targets);
+        self.route.members.iter().chain(targets)
     }
 
-    /// Returns the route that includes the target of a move.
+    /// Iterates over the members that it has if its move succeeds.
+    pub fn iter_next_members(&self) -> impl Iterator<Item = &RouteMember> {
+        let sources = self.find_move().map_or(&[][..], |current_move| &current_move.sources);
+        self.iter_members().filter(|member| !sources.contains(member))
+    }
+
+    /// Returns the preferred primary that it has if its move succeeds.
+    pub fn get_next_primary(&self) -> NodeId {
+        let nodes = self.iter_next_members().map(|member| member.node);
+        nodes.max_by_key(|&node| node == self.preferred_primary).unwrap_or(self.preferred_primary)
+    }
+
+    /// Returns the route that includes the targets of a move.
     pub fn to_complete_route(&self) -> GroupRoute {
         GroupRoute { members: self.iter_members().cloned().collect(), ..self.route.clone() }
     }
@@ -167,9 +209,14 @@ impl GroupRecord {
         matches!(self.state, GroupState::Forming { .. })
     }
 
-    /// Returns whether clients may use the group.
-    pub fn is_open(&self) -> bool {
+    /// Returns whether the group has been formed, and is not deleted.
+    pub fn is_running(&self) -> bool {
         matches!(self.state, GroupState::Active | GroupState::Moving(_))
+    }
+
+    /// Returns whether clients may use the group. One that was imported must first get all of its replicas.
+    pub fn is_open(&self) -> bool {
+        self.is_running() && self.route.members.len() >= self.replica_count
     }
 
     /// Returns whether this is the catalog's own group.
@@ -180,6 +227,6 @@ impl GroupRecord {
     /// Returns what its creator has chosen.
     pub fn to_specification(&self) -> GroupSpecification {
         let state_machine = self.state_machine.clone();
-        GroupSpecification { state_machine, replica_count: self.route.members.len() }
+        GroupSpecification { state_machine, replica_count: self.replica_count }
     }
 }

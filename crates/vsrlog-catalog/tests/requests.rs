@@ -30,7 +30,9 @@ impl Fixture {
         let members = vec![create_location(0).to_member(ReplicaId(0), NodeId(0))];
         let route =
             GroupRoute { group_id: 1.into(), name: CATALOG_NAME.into(), generation: 0, members };
-        fixture.submit_request(Request::Initialize { route, nodes: [].into() }).unwrap();
+        fixture
+            .submit_request(Request::Initialize { route, nodes: [].into(), is_rebuilt: false })
+            .unwrap();
         (0..3).for_each(|node| fixture.report_node(node, |_| {}));
         fixture
     }
@@ -171,10 +173,11 @@ fn pages_cover_every_group_once() {
 
 #[test]
 fn catalog_is_spread_over_zones() {
-    let cases: [(&[u8], &[u16]); 5] = [
+    let cases: [(&[u8], &[u16]); 6] = [
         (&[0, 0], &[0]),
         (&[0, 0, 0, 0], &[0, 1, 2]),
         (&[0, 0, 1, 1, 2, 2], &[0, 2, 4, 1, 3]),
+        (&[0, 0, 0, 1, 1], &[0, 3, 1, 4]),
         (&[0, 0, 0, 1, 2], &[0, 3, 4]),
         // Node 15 would have the replica id of node 0.
         (&[0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2, 2], &[0, 14, 16]),
@@ -191,10 +194,8 @@ fn move_for_balance_yields_to_the_replacement_of_another_member() {
     fixture.report_node(3, |_| {});
     let Ok(GroupLookup::Placed(group)) = fixture.look_up_name("orders") else { panic!() };
     let (group_id, generation) = (group.route.group_id, group.route.generation);
-    let (source, target, replica) = (NodeId(1), NodeId(3), ReplicaId(3));
-    fixture
-        .submit_request(Request::StartMove { group_id, generation, source, target, replica })
-        .unwrap();
+    let (sources, targets) = (vec![NodeId(1)], vec![(ReplicaId(3), NodeId(3))]);
+    fixture.submit_request(Request::StartMove { group_id, generation, sources, targets }).unwrap();
     for (node, is_draining, expected) in [(2, false, false), (2, true, true), (1, true, false)] {
         fixture.submit_request(Request::SetDraining { node: NodeId(node), is_draining }).unwrap();
         let query = Query::PlanChanges { replacement_timeout: Duration::MAX, nonce: 7 };

@@ -2,9 +2,11 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
+use vsrlog::node::GroupRoute;
 use vsrlog::{
     CONFIG_FILE_NAME, Client, ClientError, ClientOptions, Config, ConfigError, Connector,
     DeploymentClient,
@@ -78,6 +80,9 @@ pub(crate) struct GroupArguments {
     /// The group, if the configuration is that of a deployment.
     #[arg(id = "group", long = "group", short = 'g', value_name = "NAME", env = "VSRLOG_GROUP")]
     name: Option<String>,
+    /// The configuration of the deployment, and the first route that its catalog has returned.
+    #[arg(skip)]
+    selection: OnceLock<Box<(Config, GroupRoute)>>,
 }
 
 impl GroupArguments {
@@ -90,9 +95,29 @@ impl GroupArguments {
             );
             return Ok(config);
         };
+        if let Some((_, route)) = self.selection.get().map(Box::as_ref) {
+            return Ok(config.to_group_config(route)?);
+        }
         let client = DeploymentClient::new(&config, create_client_options(timeout))?;
         let route = run_async(async { Ok(client.find_route(name).await?) })?;
-        Ok(config.to_group_config(&route)?)
+        let (config, route) = self.selection.get_or_init(|| Box::new((config, route))).as_ref();
+        Ok(config.to_group_config(route)?)
+    }
+
+    /// Returns a connector for a result of [`Self::select_group`]. Its clients ask the catalog again if the group moves.
+    pub(crate) fn create_connector(
+        &self,
+        config: &Config,
+        timeout: Duration,
+    ) -> anyhow::Result<Connector> {
+        let Some((deployment, route)) = self.selection.get().map(Box::as_ref) else {
+            return create_connector(config, timeout);
+        };
+        let mut deployment = deployment.clone();
+        deployment.client_certificate.clone_from(&config.client_certificate);
+        deployment.client_key.clone_from(&config.client_key);
+        let client = DeploymentClient::new(&deployment, create_client_options(timeout))?;
+        Ok(client.get_router().create_route_connector(route)?)
     }
 }
 
@@ -159,7 +184,7 @@ impl ClientArguments {
         action: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         install_logger(CLIENT_LOG_FILTER);
-        let connector = create_connector(config, self.get_timeout())?;
+        let connector = self.group.create_connector(config, self.get_timeout())?;
         run_async(async {
             let client = connector.connect().await?;
             let result = action(&client).await;

@@ -12,6 +12,7 @@ use vsrlog::backup::{
     prune_backups_for, restore_backup_with_archive,
 };
 use vsrlog::op_ranges::parse_op_range;
+use vsrlog::storage::LogHead;
 use vsrlog::{Client, Config, OpNumber, ReplicaId, Role, StateMachine, View};
 
 use crate::arguments::{CLIENT_LOG_FILTER, TIMEOUT_VARIABLE, create_connector};
@@ -86,9 +87,8 @@ pub struct RestoreArguments {
     pub(crate) repository: RepositoryArguments,
     /// Where to write the new cluster, as `init` does. Nothing is overwritten.
     directory: PathBuf,
-    /// The last op to restore [default: the last one in the backup].
-    #[arg(long, value_name = "OP")]
-    to_op: Option<u64>,
+    #[command(flatten)]
+    options: RestoreOptions,
     #[command(flatten)]
     layout: LayoutArguments,
     #[command(flatten)]
@@ -96,6 +96,15 @@ pub struct RestoreArguments {
     /// Put the whole history in the data directories, although the old cluster had an archive.
     #[arg(long, conflicts_with = "archive")]
     no_archive: bool,
+}
+
+/// The options that select what is restored.
+#[derive(clap::Args)]
+#[command(about = None)]
+pub(crate) struct RestoreOptions {
+    /// The last op to restore [default: the last one in the backup].
+    #[arg(long, value_name = "OP")]
+    to_op: Option<u64>,
     /// Omit the damaged segments of the history, and the ops that await an import and cannot be kept.
     #[arg(long)]
     allow_history_loss: bool,
@@ -119,40 +128,60 @@ pub(crate) fn run_command<S: StateMachine>(
     Ok(std::io::stdout().write_all(report.as_bytes())?)
 }
 
+impl RestoreOptions {
+    pub(crate) fn open_repository<S: StateMachine>(
+        &self,
+        arguments: &RepositoryArguments,
+    ) -> anyhow::Result<Repository> {
+        crate::ownership::check_repository(arguments, S::get_name())?;
+        let mut repository = Repository::open(&arguments.location)?.with_state_machine::<S>();
+        if self.allow_history_loss {
+            repository = repository.with_history_loss_allowed();
+        }
+        if self.omit_recomputable_segments {
+            repository = repository.with_recomputable_segments_omitted();
+        }
+        Ok(repository)
+    }
+
+    /// Calls `restore` with the last op to restore, and prints up to which entry it has restored `repository`.
+    pub(crate) fn run_restore<T>(
+        &self,
+        repository: &Repository,
+        restore: impl FnOnce(Option<OpNumber>) -> Result<(T, LogHead), BackupError>,
+    ) -> anyhow::Result<T> {
+        let last_kept_op = repository.find_last_kept_op()?;
+        let (result, head) = restore(self.to_op.map(OpNumber)).map_err(explain_lost_segment)?;
+        let cluster_id = repository.get_cluster_id();
+        let gaps = format_gaps(&repository.list_gaps());
+        let head = match last_kept_op.filter(|&op| op < head.op) {
+            Some(op) => format!(
+                "op {op}\nThe later entries, up to {}, are restored with new ops, because they were not known to be committed",
+                format_head(&head)
+            ),
+            None => format_head(&head),
+        };
+        writeln!(std::io::stdout(), "{gaps}Restored cluster {cluster_id} up to {head}")?;
+        Ok(result)
+    }
+}
+
 pub(crate) fn run_restore<S: StateMachine>(arguments: &RestoreArguments) -> anyhow::Result<()> {
     install_progress_logger();
-    let RestoreArguments { repository, directory, to_op, layout, archive, no_archive, .. } =
+    let RestoreArguments { repository, directory, options, layout, archive, no_archive } =
         arguments;
-    let mut repository = Repository::open(&repository.location)?.with_state_machine::<S>();
-    if arguments.allow_history_loss {
-        repository = repository.with_history_loss_allowed();
-    }
-    if arguments.omit_recomputable_segments {
-        repository = repository.with_recomputable_segments_omitted();
-    }
+    let repository = options.open_repository::<S>(repository)?;
     let previous = repository.load_config()?;
     // The addresses of a group are those of nodes that still run.
     ensure!(
         previous.group_name.is_none() || layout.has_options(),
-        "the backup is of a group, and is restored as a cluster of its own; pass --replica or --base-port"
+        "the backup is of a group; use `group restore`, or pass --replica or --base-port for a cluster of its own"
     );
-    let (locations, last_op) =
-        (layout.to_locations(Some(repository.list_locations()?))?, to_op.map(OpNumber));
+    let locations = layout.to_locations(Some(repository.list_locations()?))?;
     let archive = archive.to_config()?.or(previous.archive).filter(|_| !no_archive);
-    let last_kept_op = repository.find_last_kept_op()?;
-    let (config, head) =
+    let config = options.run_restore(&repository, |last_op| {
         restore_backup_with_archive(&repository, last_op, directory, &locations, archive)
-            .map_err(explain_lost_segment)?;
-    let cluster_id = repository.get_cluster_id();
-    let gaps = format_gaps(&repository.list_gaps());
-    let head = match last_kept_op.filter(|&op| op < head.op) {
-        Some(op) => format!(
-            "op {op}\nThe later entries, up to {}, are restored with new ops, because they were not known to be committed",
-            format_head(&head)
-        ),
-        None => format_head(&head),
-    };
-    writeln!(std::io::stdout(), "{gaps}Restored cluster {cluster_id} up to {head}")?;
+    })?;
     print_new_cluster(directory, &config)
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use vsrlog::backup::Survivors;
 use vsrlog::op_ranges::parse_op_range;
-use vsrlog::{OpNumber, ReplicaId, StateMachine};
+use vsrlog::{Config, OpNumber, ReplicaId, StateMachine};
 
 use crate::address_probe::probe_address;
 use crate::arguments::ConfigArguments;
@@ -28,10 +28,23 @@ pub struct Arguments {
     directory: PathBuf,
     #[command(flatten)]
     config: ConfigArguments,
+    #[command(flatten)]
+    source: SourceArguments,
+    /// How long to wait for answers from the old cluster.
+    #[arg(long, value_name = "MS", default_value_t = 5_000, value_parser = clap::value_parser!(u32).range(1..))]
+    timeout_ms: u32,
+    #[command(flatten)]
+    layout: LayoutArguments,
+}
+
+/// The options that select the data of a stopped cluster.
+#[derive(clap::Args)]
+#[command(about = None)]
+pub(crate) struct SourceArguments {
     /// The data directory of a stopped replica. Repeat it for every one that is left. Each is marked as retired, and
     /// no replica starts on it afterwards.
     #[arg(long = "data-directory", value_name = "DIRECTORY", required = true)]
-    pub(crate) data_directories: Vec<PathBuf>,
+    data_directories: Vec<PathBuf>,
     /// Continue although acknowledged requests after this op, which a run without this option names, may
     /// be lost.
     #[arg(long, value_name = "OP")]
@@ -52,11 +65,6 @@ pub struct Arguments {
     /// Omit these ops if they await an import and are not known to be committed.
     #[arg(long, value_name = "OP|FIRST-LAST", value_delimiter = ',', value_parser = parse_op_range)]
     skip_ops: Vec<RangeInclusive<OpNumber>>,
-    /// How long to wait for answers from the old cluster.
-    #[arg(long, value_name = "MS", default_value_t = 5_000, value_parser = clap::value_parser!(u32).range(1..))]
-    timeout_ms: u32,
-    #[command(flatten)]
-    layout: LayoutArguments,
 }
 
 pub(crate) fn run_command<S: StateMachine>(
@@ -66,12 +74,30 @@ pub(crate) fn run_command<S: StateMachine>(
     install_progress_logger();
     let config = arguments.config.load_cluster_config()?;
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
+    let survivors = read_survivors(&arguments.source, &config, timeout, create_state_machine)?;
+    let locations = arguments.layout.to_locations(Some(survivors.list_locations()))?;
+    let new_config =
+        survivors.create_cluster(&arguments.directory, &locations).map_err(explain_lost_segment)?;
+    print_new_cluster(&arguments.directory, &new_config)
+}
+
+/// Reads the directories of the cluster `config`, and prints what they hold. Fails if a replica answers within `timeout`, or
+/// if a possible loss has not been accepted.
+pub(crate) fn read_survivors<S: StateMachine>(
+    arguments: &SourceArguments,
+    config: &Config,
+    timeout: Duration,
+    create_state_machine: impl FnOnce() -> anyhow::Result<S>,
+) -> anyhow::Result<Survivors> {
+    for path in &arguments.data_directories {
+        crate::ownership::check_directory(path, S::get_name())?;
+    }
     let configured =
         config.iter_replicas().map(|(id, config)| (id, config.address.clone())).collect();
     check_replicas_are_stopped(&configured, timeout)?;
     let restore_state = create_restorer(create_state_machine);
     let mut source_directories = Survivors::read_directories_with_stores(
-        &config,
+        config,
         &arguments.data_directories,
         restore_state,
     )?
@@ -81,7 +107,6 @@ pub(crate) fn run_command<S: StateMachine>(
         &(&source_directories.list_member_addresses() - &configured),
         timeout,
     )?;
-    let locations = arguments.layout.to_locations(Some(source_directories.list_locations()))?;
     std::io::stdout().write_all(format_report(&source_directories).as_bytes())?;
     let op = source_directories.get_selected().1.op;
     ensure!(
@@ -100,10 +125,7 @@ pub(crate) fn run_command<S: StateMachine>(
     if arguments.allow_unconfirmed_checkpoint {
         source_directories = source_directories.with_unconfirmed_checkpoint_allowed();
     }
-    let new_config = source_directories
-        .create_cluster(&arguments.directory, &locations)
-        .map_err(explain_lost_segment)?;
-    print_new_cluster(&arguments.directory, &new_config)
+    Ok(source_directories)
 }
 
 /// Fails if anything answers at one of the addresses of `replicas` within `timeout`.

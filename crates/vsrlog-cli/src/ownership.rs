@@ -12,12 +12,8 @@ use crate::{OperatorCommand, backup};
 /// Fails if `command` names data of another state machine than `expected`. Data without a name passes,
 /// and so does a data directory that cannot be read, which the command itself reports.
 pub(crate) fn check_command(command: &OperatorCommand, expected: &str) -> anyhow::Result<()> {
-    let check_directory =
-        |path: &Path| check_name(path, read_state_machine_name(path).ok(), expected);
-    let check_repository = |arguments: &backup::RepositoryArguments| {
-        let name = Repository::open(&arguments.location)?.read_state_machine_name()?;
-        check_name(&arguments.location, Some(name), expected)
-    };
+    let check_directory = |path: &Path| check_directory(path, expected);
+    let check_repository = |arguments| check_repository(arguments, expected);
     match command {
         OperatorCommand::Inspect(arguments) => check_directory(&arguments.directory.find_path()?),
         OperatorCommand::Verify(arguments) => check_directory(&arguments.find_path()?),
@@ -29,12 +25,20 @@ pub(crate) fn check_command(command: &OperatorCommand, expected: &str) -> anyhow
             | backup::Command::Verify(repository)
             | backup::Command::Prune { repository, .. },
         ) => check_repository(repository),
-        OperatorCommand::Restore(arguments) => check_repository(&arguments.repository),
-        OperatorCommand::ForceNewCluster(arguments) => {
-            arguments.data_directories.iter().try_for_each(|path| check_directory(path))
-        }
         _ => Ok(()),
     }
+}
+
+pub(crate) fn check_directory(path: &Path, expected: &str) -> anyhow::Result<()> {
+    check_name(path, read_state_machine_name(path).ok(), expected)
+}
+
+pub(crate) fn check_repository(
+    arguments: &backup::RepositoryArguments,
+    expected: &str,
+) -> anyhow::Result<()> {
+    let name = Repository::open(&arguments.location)?.read_state_machine_name()?;
+    check_name(&arguments.location, Some(name), expected)
 }
 
 fn check_name(path: &Path, stored: Option<StateMachineName>, expected: &str) -> anyhow::Result<()> {

@@ -13,7 +13,7 @@ use crate::create::{
 };
 
 /// Like [`create_cluster`](crate::create_cluster), for nodes. The configuration has the slower timers and the smaller
-/// files and caches with which a node can afford a thousand groups. The nodes must be in one zone or in at least three.
+/// files and caches with which a node can afford a thousand groups.
 ///
 /// Each node gets a directory `node-N`, and up to five of those hold an initial directory of the catalog. Move each to its
 /// machine, and keep no copy.
@@ -32,7 +32,6 @@ pub fn create_deployment(
     config.nodes = locations.iter().cloned().map(ReplicaConfig::from).collect();
     config.complete_paths(&directory);
     config.validate()?;
-    config.check_node_zones()?;
     create_configured_files(config, &directory, |config| {
         let Config { protocol, storage, .. } = config;
         (protocol.heartbeat_interval_ms, protocol.suspicion_timeout_ms) = (333, 3_000);
@@ -40,16 +39,31 @@ pub fn create_deployment(
         protocol.log_cache_bytes = 4 << 20;
         (storage.segment_size_mib, storage.spare_segment_count) = (8, 1);
         (storage.checkpoint_interval_mib, storage.log_retention_mib) = (Some(32), 16);
-        format_catalog(config)
+        let zones: Vec<_> = config.nodes.iter().map(|node| node.zone).collect();
+        format_catalog(config, &vsrlog_catalog::select_catalog_nodes(&zones))
     })
 }
 
-fn format_catalog(config: &Config) -> Result<(), CreateError> {
-    let zones: Vec<_> = config.nodes.iter().map(|node| node.zone).collect();
-    let nodes = vsrlog_catalog::select_catalog_nodes(&zones);
+fn format_catalog(config: &Config, nodes: &[NodeId]) -> Result<(), CreateError> {
     let routes = config.list_catalog_routes(|node| nodes.contains(&node));
     let catalog_config = config.to_group_config(&routes[0])?;
-    nodes.into_iter().try_for_each(|node| format_group(&catalog_config, node))
+    nodes.iter().try_for_each(|&node| format_group(&catalog_config, node))
+}
+
+/// Creates the directory of a new catalog on the machine of `node`, and sets `catalog.id` in the deployment `config`.
+///
+/// Save `config`, and restart every node with it. The new catalog collects the records that the nodes have saved, and
+/// then grows to further nodes. Until each node has sent its records or is draining, it opens and changes no group.
+pub fn rebuild_catalog(config: &mut Config, node: NodeId) -> Result<(), CreateError> {
+    config.check_deployment()?;
+    // The node's own directory must exist, because this may be another machine.
+    let directory = &config.get_node(node)?.data_directory;
+    fs::metadata(directory).map_err(create_io_error(directory))?;
+    let mut new_config = config.clone();
+    new_config.catalog.id = Some(generate_group_id());
+    format_catalog(&new_config, &[node])?;
+    *config = new_config;
+    Ok(())
 }
 
 /// Returns a random id for a new group. Store it, because it is the group's only name.

@@ -22,13 +22,19 @@ impl World {
     pub(crate) fn find_difference(&self) -> Option<String> {
         for (name, group_id) in &self.expected_groups {
             let Some(group_id) = *group_id else { return Some(format!("{name:?} is not open")) };
-            let (record, group) = (self.find_record(group_id).unwrap(), &self.groups[&group_id]);
+            let Some(record) = self.find_record(group_id) else {
+                return Some(format!("{name:?} has no record"));
+            };
+            let group = &self.groups[&group_id];
             let members = group.membership.get_members();
             let is_settled = record.state == GroupState::Active
+                && record.is_open()
                 && members.len() == record.route.members.len()
                 && group.primary == Some(record.preferred_primary)
                 && members.iter().all(|member| {
-                    record.has_member(get_node(member)) && self.is_current(group_id, member)
+                    record.has_member(get_node(member))
+                        && group.membership.is_voter(member.id)
+                        && self.is_current(group_id, member)
                 });
             if !is_settled {
                 return Some(format!("{record:?} is not settled: {group:?}"));

@@ -2,7 +2,9 @@
 //! `CATALOG_SEED_COUNT` sets the number of seeds with random faults.
 
 mod convergence;
+mod layouts;
 mod model;
+mod recovery;
 mod world;
 
 use std::collections::BTreeSet;
@@ -12,7 +14,7 @@ use vsrlog_catalog::{Catalog, NodeState, Request};
 use vsrlog_format::route::NodeId;
 
 use self::model::get_node;
-use self::world::{CATALOG_ID, REPLACEMENT_TIMEOUT, World};
+use self::world::{REPLACEMENT_TIMEOUT, World};
 
 /// Names the case of a failure.
 struct FailureContext(String);
@@ -81,6 +83,11 @@ impl World {
                     Fault::Loss,
                     Fault::EraseWhileRunning,
                 ] {
+                    let erases_disk =
+                        !matches!(fault, Fault::Restart | Fault::RestartAfterReplacement);
+                    if erases_disk && self.is_indispensable(node) {
+                        continue;
+                    }
                     let _context =
                         FailureContext(format!("{fault:?} of node {node} at step {step}"));
                     let mut world = self.clone();
@@ -95,8 +102,23 @@ impl World {
         results
     }
 
+    fn list_voter_nodes(&self, name: &str) -> Vec<NodeId> {
+        self.groups[&self.expected_groups[name].unwrap()].iter_voters().map(get_node).collect()
+    }
+
     fn drain_node(&mut self, node: NodeId) {
         assert!(self.apply_request(Request::SetDraining { node, is_draining: true }));
+    }
+
+    /// Returns whether a group of at most two voters, which has served or may do so, has a voter with data on `node`.
+    fn is_indispensable(&self, node: NodeId) -> bool {
+        self.groups.iter().any(|(&group_id, group)| {
+            let is_imported = !self.find_record(group_id).is_some_and(|record| record.is_forming());
+            group.membership.get_voter_count() <= 2
+                && self.expected_groups.contains_key(&group.name)
+                && (group.is_started || is_imported)
+                && group.iter_voters().any(|voter| get_node(voter) == node)
+        })
     }
 
     /// Returns whether every group of which `node` has data has that data on all of its voters.
@@ -109,14 +131,17 @@ impl World {
                 };
                 !has_data(node) || group.iter_voters().map(get_node).all(has_data)
             },
-        )
+        ) && !self.is_indispensable(node)
     }
 
-    fn run_random_operation(&mut self) {
+    fn run_random_operation(&mut self, replica_counts: &[usize]) {
         let node = NodeId(self.random.u16(..self.nodes.len() as u16));
         let name = format!("group-{}", self.random.u8(..4));
         match self.random.u8(..12) {
-            0..3 => self.create_group(&name, 3),
+            0..3 => {
+                let replica_count = self.random.choice(replica_counts.iter().copied()).unwrap();
+                self.create_group(&name, replica_count);
+            }
             3 => self.delete_group(&name),
             4 | 5 => self.restart_node(node),
             6 if self.nodes.iter().filter(|node| node.process.is_none()).count() < 2 => {
@@ -138,7 +163,8 @@ impl World {
                 let group_ids: Vec<_> = self.expected_groups.values().flatten().copied().collect();
                 let group_id = self.random.choice(group_ids).unwrap();
                 if let Some(current_move) = self.find_record(group_id).unwrap().find_move() {
-                    self.apply_request(Request::CancelMove { group_id, move_id: current_move.id });
+                    let (move_id, failed_target) = (current_move.id, None);
+                    self.apply_request(Request::CancelMove { group_id, move_id, failed_target });
                 }
             }
         }
@@ -165,6 +191,39 @@ fn move_survives_a_fault_at_every_step() {
 }
 
 #[test]
+fn small_groups_survive_a_fault_at_every_step() {
+    for replica_count in [1, 2] {
+        let mut world = World::start_with_groups(9, &[0; 4], 0);
+        world.create_group("small", replica_count);
+        assert!(!world.clone().inject_faults_at_every_step().is_empty());
+        world.run_until_converged();
+        let mut moving_world = world.clone();
+        moving_world.drain_node(world.list_voter_nodes("small")[0]);
+        let results = moving_world.inject_faults_at_every_step();
+        assert!(results.iter().all(|world| world.move_count > 0) && !results.is_empty());
+        world.delete_group("small");
+        assert!(!world.inject_faults_at_every_step().is_empty());
+    }
+}
+
+#[test]
+fn small_groups_survive_a_restart_of_all_nodes_at_every_step_of_a_move() {
+    for replica_count in [1, 2] {
+        let mut world = World::start_with_groups(10, &[0; 8], 0);
+        world.create_group("small", replica_count);
+        world.run_until_converged();
+        world.drain_node(world.list_voter_nodes("small")[0]);
+        while world.find_difference().is_some() {
+            let mut restarted_world = world.clone();
+            (0..8).for_each(|node| restarted_world.restart_node(NodeId(node)));
+            restarted_world.run_until_converged();
+            world.run_event();
+        }
+        assert_eq!(world.move_count, 1);
+    }
+}
+
+#[test]
 fn deletion_survives_a_fault_at_every_step() {
     let mut world = World::start_with_groups(3, &[0, 1, 2], 2);
     world.delete_group("group-0");
@@ -173,6 +232,15 @@ fn deletion_survives_a_fault_at_every_step() {
 
 #[test]
 fn deployment_converges_after_random_faults() {
+    run_random_faults(&[3]);
+}
+
+#[test]
+fn groups_of_any_size_converge_after_random_faults() {
+    run_random_faults(&[1, 2, 3, 5]);
+}
+
+fn run_random_faults(replica_counts: &[usize]) {
     let seed_count = std::env::var("CATALOG_SEED_COUNT").map_or(200, |text| text.parse().unwrap());
     let mut totals = [0; 3];
     for seed in 0..seed_count {
@@ -181,7 +249,7 @@ fn deployment_converges_after_random_faults() {
         world.fault_rate = world.random.choice([0.0, 0.02, 0.1, 0.3]).unwrap();
         let max_interval_ms = world.random.choice([300, 2_000, 10_000]).unwrap();
         for _ in 0..80 {
-            world.run_random_operation();
+            world.run_random_operation(replica_counts);
             let interval = Duration::from_millis(world.random.u64(..max_interval_ms));
             world.run_for(interval);
         }
@@ -209,12 +277,13 @@ fn deployment_converges_after_random_faults() {
 #[test]
 fn groups_restart_without_the_catalog() {
     let mut world = World::start_with_groups(4, &[0, 1, 2, 0, 1, 2, 0, 1, 2], 9);
-    let catalog_nodes: Vec<_> = world.groups[&CATALOG_ID].iter_voters().map(get_node).collect();
+    let catalog_nodes: Vec<_> =
+        world.groups[&world.catalog_id].iter_voters().map(get_node).collect();
     (0..9).map(NodeId).for_each(|node| world.stop_node(node));
     let other_nodes = (0..9).map(NodeId).filter(|node| !catalog_nodes.contains(node));
     other_nodes.for_each(|node| world.restart_node(node));
     world.run_for(Duration::from_secs(5));
-    assert!(!world.has_quorum(CATALOG_ID));
+    assert!(!world.has_quorum(world.catalog_id));
     for node in &world.nodes {
         if let Some(process) = &node.process {
             assert!(
@@ -278,7 +347,8 @@ fn hundred_nodes_stay_balanced_through_growth_failure_and_drain() {
         };
         let counts: BTreeSet<_> = summaries.iter().map(count_primaries).collect();
         assert!(counts.last().unwrap() - counts.first().unwrap() <= 3, "{counts:?}");
-        for (_, group) in world.groups.iter().filter(|&(&group_id, _)| group_id != CATALOG_ID) {
+        for (_, group) in world.groups.iter().filter(|&(&group_id, _)| group_id != world.catalog_id)
+        {
             assert_eq!(BTreeSet::from_iter(group.iter_voters().map(|voter| voter.zone)).len(), 3);
         }
     };

@@ -7,15 +7,15 @@ use std::time::Duration;
 use vsrlog_catalog::{
     Action, Answer, Assignments, CATALOG_NAME, Catalog, GroupRecord, GroupSpecification,
     GroupState, HEARTBEAT_INTERVAL, LocalState, MembershipStep, NodeLocation, NodeReport, Query,
-    Reconciler, Request, derive_replica_id, plan_membership_step, select_catalog_nodes,
+    Reconciler, Request, StoredReplica, derive_replica_id, plan_membership_step,
+    select_catalog_nodes, select_start_route,
 };
 use vsrlog_format::quorum::{Member, Membership};
 use vsrlog_format::route::{GroupRoute, NodeId};
-use vsrlog_format::types::{BootId, ClientRole, ClusterId, Epoch};
+use vsrlog_format::types::{BootId, ClientRole, ClusterId, Epoch, ReplicaId};
 
-use crate::model::{Directory, Group, get_node};
+use crate::model::{Directory, Group, create_membership, get_node};
 
-pub(crate) const CATALOG_ID: ClusterId = ClusterId([1; 16]);
 pub(crate) const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(20);
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const STATE_MACHINE: &str = "log";
@@ -25,6 +25,9 @@ pub(crate) struct Process {
     boot_id: BootId,
     reconciler: Reconciler,
     pub(crate) running_ids: BTreeSet<ClusterId>,
+    /// The members for which each restarted replica of a small group still waits.
+    awaited_members: BTreeMap<ClusterId, Vec<Member>>,
+    delayed_actions: BTreeMap<ClusterId, (Action, Duration)>,
     busy_ids: BTreeSet<ClusterId>,
     is_polling: bool,
     heartbeat_time: Duration,
@@ -37,6 +40,8 @@ pub(crate) struct Node {
     pub(crate) saved_groups: Vec<GroupRecord>,
     pub(crate) directories: BTreeMap<ClusterId, Directory>,
     pub(crate) max_replica_count: usize,
+    /// Whether it reaches only the catalog.
+    pub(crate) is_partitioned: bool,
 }
 
 /// The process that waits for an event.
@@ -62,6 +67,9 @@ pub(crate) struct World {
     /// The probability that an event is delayed for seconds, that a request is duplicated, and that a primary changes.
     pub(crate) fault_rate: f64,
     pub(crate) catalog: Catalog,
+    pub(crate) catalog_id: ClusterId,
+    /// Whether the catalog was rolled back, or is being rebuilt.
+    pub(crate) is_catalog_outdated: bool,
     catalog_time: Duration,
     pub(crate) nodes: Vec<Node>,
     pub(crate) groups: BTreeMap<ClusterId, Group>,
@@ -82,10 +90,12 @@ impl World {
             time: Duration::ZERO,
             fault_rate: 0.0,
             catalog: Catalog::default(),
+            catalog_id: ClusterId::UNASSIGNED,
+            is_catalog_outdated: false,
             catalog_time: Duration::ZERO,
             nodes: Vec::new(),
             groups: BTreeMap::new(),
-            expected_groups: BTreeMap::from([(CATALOG_NAME.to_owned(), None)]),
+            expected_groups: BTreeMap::new(),
             move_count: 0,
             cancellation_count: 0,
             abandonment_count: 0,
@@ -93,21 +103,64 @@ impl World {
             event_count: 0,
         };
         let ids: Vec<_> = zones.iter().map(|&zone| world.add_node(zone)).collect();
-        let get_location = |node: NodeId| world.nodes[node.to_index()].location.clone();
-        let members = (select_catalog_nodes(zones).into_iter())
-            .map(|node| get_location(node).to_member(derive_replica_id(node), node));
-        let (name, members) = (CATALOG_NAME.to_owned(), members.collect());
-        let route = GroupRoute { group_id: CATALOG_ID, name, generation: 0, members };
-        let nodes = ids.iter().map(|&node| (node, get_location(node))).collect();
-        world.apply_request(Request::Initialize { route: route.clone(), nodes });
-        let record = world.find_record(CATALOG_ID).unwrap();
-        for member in &route.members {
-            world.format_directory(member.node, &record);
-            world.nodes[member.node.to_index()].saved_groups.push(record.clone());
-        }
+        world.create_catalog(&select_catalog_nodes(zones), false);
         ids.into_iter().for_each(|node| world.restart_node(node));
         world.schedule_event(Event::AdvanceGroups);
         world
+    }
+
+    fn create_catalog(&mut self, members: &[NodeId], is_rebuilt: bool) {
+        (self.catalog, self.catalog_id) = (Catalog::default(), self.random.u128(1..).into());
+        self.expected_groups.insert(CATALOG_NAME.to_owned(), Some(self.catalog_id));
+        let get_location = |node: NodeId| self.nodes[node.to_index()].location.clone();
+        let members =
+            members.iter().map(|&node| get_location(node).to_member(derive_replica_id(node), node));
+        let (name, members) = (CATALOG_NAME.to_owned(), members.collect());
+        let route = GroupRoute { group_id: self.catalog_id, name, generation: 0, members };
+        let ids = (0..self.nodes.len() as u16).map(NodeId);
+        let nodes = ids.map(|node| (node, get_location(node))).collect();
+        assert!(self.apply_request(Request::Initialize {
+            route: route.clone(),
+            nodes,
+            is_rebuilt
+        }));
+        let record = Catalog::create_own_record(route);
+        for member in &record.route.members {
+            self.format_directory(member.node, &record);
+            self.nodes[member.node.to_index()].saved_groups.push(record.clone());
+        }
+    }
+
+    /// Replaces the catalog with an empty one on `node`, and restarts the nodes that run.
+    pub(crate) fn rebuild_catalog(&mut self, node: NodeId) {
+        self.events.retain(|_, event| matches!(event, Event::AdvanceGroups));
+        self.groups.remove(&self.catalog_id);
+        for node in &mut self.nodes {
+            node.saved_groups.retain(|group| !group.is_catalog());
+            node.directories.remove(&self.catalog_id);
+        }
+        self.create_catalog(&[node], true);
+        self.is_catalog_outdated = true;
+        for id in (0..self.nodes.len() as u16).map(NodeId) {
+            if self.nodes[id.to_index()].process.is_some() {
+                self.restart_node(id);
+            }
+        }
+    }
+
+    /// Imports the group `name` from a directory on `node`.
+    pub(crate) fn import_group(&mut self, name: &str, node: NodeId, replica_count: usize) {
+        let specification =
+            GroupSpecification { state_machine: STATE_MACHINE.into(), replica_count };
+        let group_id = self.random.u128(1..).into();
+        assert!(self.apply_request(Request::ImportGroup {
+            name: name.into(),
+            specification,
+            group_id,
+            node
+        }));
+        self.format_directory(node, &self.find_record(group_id).unwrap());
+        self.expected_groups.insert(name.into(), Some(group_id));
     }
 
     /// Adds a machine, and does not start it.
@@ -119,6 +172,7 @@ impl World {
             saved_groups: Vec::new(),
             directories: BTreeMap::new(),
             max_replica_count: 10_000,
+            is_partitioned: false,
         });
         id
     }
@@ -138,6 +192,8 @@ impl World {
             boot_id,
             reconciler: Reconciler::new(id, boot_id, node.saved_groups.clone()),
             running_ids: BTreeSet::new(),
+            awaited_members: BTreeMap::new(),
+            delayed_actions: BTreeMap::new(),
             busy_ids: BTreeSet::new(),
             is_polling: false,
             heartbeat_time: self.time,
@@ -161,6 +217,7 @@ impl World {
     pub(crate) fn find_record(&self, group_id: ClusterId) -> Option<GroupRecord> {
         match self.catalog.execute_query(Query::FindGroup(group_id)) {
             Answer::Groups(groups) => groups.into_iter().next(),
+            Answer::Refusal(_) => None,
             answer => panic!("unexpected {answer:?}"),
         }
     }
@@ -169,6 +226,7 @@ impl World {
         let query = Query::PlanChanges { replacement_timeout: REPLACEMENT_TIMEOUT, nonce };
         match self.catalog.execute_query(query) {
             Answer::Plan(requests) => requests,
+            Answer::Refusal(_) => Vec::new(),
             answer => panic!("unexpected {answer:?}"),
         }
     }
@@ -176,12 +234,15 @@ impl World {
     /// Returns whether the catalog has accepted `request`.
     pub(crate) fn apply_request(&mut self, request: Request) -> bool {
         let (time, role) = (self.catalog_time, ClientRole::Operator);
+        let was_rebuilding = self.find_record(self.catalog_id).is_none();
         if self.catalog.execute_request(time, role, request.clone()).is_err() {
             return false;
         }
         match request {
-            Request::ConfirmFormation { group_id, .. }
-            | Request::Initialize { route: GroupRoute { group_id, .. }, .. } => {
+            _ if was_rebuilding => {
+                self.is_catalog_outdated = self.find_record(self.catalog_id).is_none();
+            }
+            Request::ConfirmFormation { group_id, .. } if !self.is_catalog_outdated => {
                 let record = self.find_record(group_id).unwrap();
                 if record.is_open() {
                     let previous = self.expected_groups.insert(record.route.name, Some(group_id));
@@ -198,21 +259,29 @@ impl World {
 
     /// Returns whether `member` of the group `group_id` runs with data.
     pub(crate) fn is_current(&self, group_id: ClusterId, member: &Member) -> bool {
+        let process = &self.nodes[get_node(member).to_index()].process;
+        self.has_running_data(group_id, member)
+            && process
+                .as_ref()
+                .is_some_and(|process| !process.awaited_members.contains_key(&group_id))
+    }
+
+    fn has_running_data(&self, group_id: ClusterId, member: &Member) -> bool {
         self.find_running_directory(group_id, member).is_some_and(|directory| directory.has_data)
     }
 
     fn find_running_directory(&self, group_id: ClusterId, member: &Member) -> Option<&Directory> {
         let node = &self.nodes[get_node(member).to_index()];
         node.process.as_ref().filter(|process| process.running_ids.contains(&group_id))?;
+        if node.is_partitioned && group_id != self.catalog_id {
+            return None;
+        }
         node.directories.get(&group_id).filter(|directory| directory.replica == member.id)
     }
 
     pub(crate) fn has_quorum(&self, group_id: ClusterId) -> bool {
-        self.groups.get(&group_id).is_some_and(|group| {
-            let voters = group.iter_voters().filter(|voter| self.is_current(group_id, voter));
-            let (count, total_count) = (voters.count(), group.membership.get_voter_count());
-            count == total_count || group.is_started && 2 * count > total_count
-        })
+        let group = self.groups.get(&group_id);
+        group.is_some_and(|group| group.has_quorum(|voter| self.is_current(group_id, voter)))
     }
 
     pub(crate) fn is_expected(&self, group_id: ClusterId) -> bool {
@@ -246,7 +315,7 @@ impl World {
 
     pub(crate) fn run_event(&mut self) {
         let ((time, _), event) = self.events.pop_first().unwrap();
-        let has_catalog = self.has_quorum(CATALOG_ID);
+        let has_catalog = self.has_quorum(self.catalog_id);
         if has_catalog {
             self.catalog_time += time - self.time;
         }
@@ -266,6 +335,13 @@ impl World {
                 process.is_polling = false;
                 let is_changed =
                     assignments.as_ref().is_some_and(|answer| !answer.groups.is_empty());
+                if assignments.as_ref().is_some_and(|answer| answer.awaits_records) {
+                    let requests = process.reconciler.create_restore_requests();
+                    // The session keeps their order.
+                    return requests
+                        .into_iter()
+                        .for_each(|request| _ = self.apply_request(request));
+                }
                 assignments
                     .into_iter()
                     .for_each(|answer| process.reconciler.handle_assignments(answer));
@@ -296,6 +372,7 @@ impl World {
                     group
                         .change_members(epoch, members, |member| self.is_current(group_id, member));
                     self.groups.insert(group_id, group);
+                    self.store_membership(group_id);
                 }
                 self.schedule_event(Event::FinishAction(owner, group_id, None));
             }
@@ -357,7 +434,7 @@ impl World {
                 None,
             );
         }
-        if matches!(self.get_local_state(id, CATALOG_ID), LocalState::Primary { .. }) {
+        if matches!(self.get_local_state(id, self.catalog_id), LocalState::Primary { .. }) {
             let nonce = self.random.u128(..);
             self.plan_changes(nonce)
                 .into_iter()
@@ -365,17 +442,25 @@ impl World {
         }
         for group_id in group_ids {
             let local = self.get_local_state(id, group_id);
-            let directory = self.nodes[id.to_index()].directories.get(&group_id).copied();
+            let stored_replica =
+                self.nodes[id.to_index()].directories.get(&group_id).map(|directory| {
+                    StoredReplica { id: directory.replica, epoch: directory.membership.get_epoch() }
+                });
             let process = self.find_process(owner).unwrap();
-            if let Some(action) = process.reconciler.select_action(
-                group_id,
-                &local,
-                directory.map(|directory| directory.replica),
-            ) {
-                process.busy_ids.insert(group_id);
-                let record = Box::new(process.reconciler.get_groups()[&group_id].clone());
-                self.schedule_event(Event::RunAction(owner, record, action));
+            let delayed_action = process.delayed_actions.remove(&group_id);
+            let Some(action) = process.reconciler.select_action(group_id, &local, stored_replica)
+            else {
+                continue;
+            };
+            let delayed_action = delayed_action.filter(|(other, _)| *other == action);
+            let request_time = delayed_action.map_or(time, |(_, time)| time);
+            if time < request_time + action.get_delay() {
+                process.delayed_actions.insert(group_id, (action, request_time));
+                continue;
             }
+            process.busy_ids.insert(group_id);
+            let record = Box::new(process.reconciler.get_groups()[&group_id].clone());
+            self.schedule_event(Event::RunAction(owner, record, action));
         }
     }
 
@@ -396,11 +481,13 @@ impl World {
             return LocalState::Removed;
         }
         let members = group.membership.get_members().iter();
-        let mut members = members.filter(|member| self.is_current(group_id, member));
         if group.primary != Some(id) {
+            let mut members = members.filter(|member| self.is_current(group_id, member));
             let is_ready = group.primary.is_some() && members.any(|member| get_node(member) == id);
             return LocalState::Backup { is_ready };
         }
+        let members =
+            members.filter(|member| self.find_running_directory(group_id, member).is_some());
         let linked_replicas = members.map(|member| member.id).collect();
         LocalState::Primary { membership: group.membership.clone(), linked_replicas }
     }
@@ -409,12 +496,13 @@ impl World {
         let (route, group_id) = (&record.route, record.route.group_id);
         let group = self.groups.entry(group_id).or_insert_with(|| Group::new(route));
         assert!(group.formatted_nodes.insert(id), "node {id} formats {:?} again", route.name);
-        assert!(
-            group.membership.get_epoch() > Epoch(0)
-                || group.membership == Group::new(route).membership
-        );
-        let directory =
-            Directory { replica: route.find_member(id).unwrap().replica, has_data: true };
+        let membership = create_membership(route);
+        assert!(group.membership.get_epoch() > Epoch(0) || group.membership == membership);
+        let directory = Directory {
+            replica: route.find_member(id).unwrap().replica,
+            membership,
+            has_data: true,
+        };
         assert!(self.nodes[id.to_index()].directories.insert(group_id, directory).is_none());
     }
 
@@ -424,28 +512,45 @@ impl World {
             return;
         }
         match action {
-            Action::Format => self.format_directory(id, &record),
+            Action::Format => {
+                self.format_directory(id, &record);
+                self.find_process(owner).unwrap().running_ids.insert(group_id);
+            }
             Action::Start => {
-                let replica = record.to_complete_route().find_member(id).unwrap().replica;
                 let directories = &mut self.nodes[id.to_index()].directories;
-                let directory =
-                    directories.entry(group_id).or_insert(Directory { replica, has_data: false });
+                let membership = directories.get(&group_id).map(|directory| &directory.membership);
+                let route = select_start_route(&record, id, membership);
+                let replica = route.find_member(id).unwrap().replica;
+                let directory = directories.entry(group_id).or_insert_with(|| Directory {
+                    replica,
+                    membership: create_membership(&route),
+                    has_data: false,
+                });
                 if directory.replica == replica {
-                    self.find_process(owner).unwrap().running_ids.insert(group_id);
+                    let awaited_members = directory.list_awaited_members(&route);
+                    let process = self.find_process(owner).unwrap();
+                    process.running_ids.insert(group_id);
+                    process.awaited_members.remove(&group_id);
+                    if !awaited_members.is_empty() {
+                        process.awaited_members.insert(group_id, awaited_members);
+                    }
                 }
             }
-            Action::Delete => {
-                let directory = self.nodes[id.to_index()].directories.get(&group_id);
-                let replica = directory.map(|directory| directory.replica);
-                let is_voter = self.is_expected(group_id)
-                    && self.groups[&group_id]
-                        .iter_voters()
-                        .any(|voter| (get_node(voter), Some(voter.id)) == (id, replica));
-                assert!(!is_voter, "node {id} deletes a voter of {:?}", record.route.name);
+            Action::Delete(max_epoch) => {
                 self.find_process(owner).unwrap().running_ids.remove(&group_id);
-                self.nodes[id.to_index()].directories.remove(&group_id);
+                let directory = self.nodes[id.to_index()].directories.get(&group_id);
+                // Clients have used each group that they could open.
+                let is_obsolete = directory.is_some_and(|directory| match max_epoch {
+                    Some(epoch) => directory.membership.get_epoch() <= epoch,
+                    None => !self.is_expected(group_id),
+                });
+                if is_obsolete {
+                    self.delete_directory(id, group_id, directory.unwrap().replica);
+                }
             }
-            Action::Report(request) => return self.send_request(request, Some((owner, group_id))),
+            Action::Report(request) | Action::CancelMove(request) => {
+                return self.send_request(request, Some((owner, group_id)));
+            }
             Action::ChangeMembers if self.has_quorum(group_id) => {
                 let membership = self.groups[&group_id].membership.clone();
                 return self.schedule_event(Event::ReadRecord(owner, record, membership));
@@ -460,16 +565,53 @@ impl World {
         self.schedule_event(Event::FinishAction(owner, group_id, None));
     }
 
+    fn delete_directory(&mut self, id: NodeId, group_id: ClusterId, replica: ReplicaId) {
+        let group = &self.groups[&group_id];
+        let is_voter =
+            group.iter_voters().any(|voter| (get_node(voter), voter.id) == (id, replica));
+        let name = &group.name;
+        assert!(!is_voter || !self.is_expected(group_id), "node {id} deletes a voter of {name:?}");
+        self.nodes[id.to_index()].directories.remove(&group_id);
+    }
+
+    /// Gives the group's membership to its members that run.
+    fn store_membership(&mut self, group_id: ClusterId) {
+        let membership = self.groups[&group_id].membership.clone();
+        for member in membership.get_members() {
+            if self.find_running_directory(group_id, member).is_some() {
+                let directories = &mut self.nodes[get_node(member).to_index()].directories;
+                directories.get_mut(&group_id).unwrap().membership = membership.clone();
+            }
+        }
+    }
+
+    /// Ends the wait of each restarted replica that has heard the members of its route, or a current voter.
+    fn finish_waits(&mut self) {
+        for index in 0..self.nodes.len() {
+            let Some(process) = &self.nodes[index].process else { continue };
+            let mut awaited_members = process.awaited_members.clone();
+            awaited_members.retain(|&group_id, members| {
+                !members.iter().all(|member| self.has_running_data(group_id, member))
+                    && !self.has_quorum(group_id)
+            });
+            self.nodes[index].process.as_mut().unwrap().awaited_members = awaited_members;
+        }
+    }
+
     /// Elects primaries, copies states to empty members, and checks that the catalog agrees with the memberships.
     fn advance_groups(&mut self) {
         self.schedule_event(Event::AdvanceGroups);
+        self.finish_waits();
         for group_id in self.groups.keys().copied().collect::<Vec<_>>() {
             let group = &self.groups[&group_id];
-            if self.is_expected(group_id) {
+            if self.is_expected(group_id) && !self.is_catalog_outdated {
                 let record = self.find_record(group_id).unwrap();
                 assert!(!matches!(record.state, GroupState::Forming { .. } | GroupState::Deleted));
                 let is_recorded =
                     group.iter_voters().all(|voter| record.has_member(get_node(voter)));
+                assert!(
+                    group.membership.get_voter_count() >= record.replica_count || !record.is_open()
+                );
                 assert!(is_recorded, "{record:?} lacks a voter of {:?}", group.membership);
             }
             if !self.has_quorum(group_id) {
@@ -493,6 +635,7 @@ impl World {
                 let directory = self.nodes[node.to_index()].directories.get_mut(&group_id).unwrap();
                 directory.has_data |= self.random.bool();
             }
+            self.store_membership(group_id);
         }
     }
 }

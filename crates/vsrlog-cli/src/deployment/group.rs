@@ -3,10 +3,10 @@
 use std::io::Write;
 
 use futures_util::stream::{self, StreamExt};
-use vsrlog::node::{GroupRecord, GroupState};
+use vsrlog::node::{GroupRecord, GroupState, RouteMember};
 use vsrlog::{Config, GroupOptions, StateMachine};
 
-use super::CatalogArguments;
+use super::{CatalogArguments, import};
 use crate::output::{create_header, format_table};
 
 const MAX_CONCURRENT_CREATION_COUNT: usize = 32;
@@ -35,6 +35,10 @@ pub enum Command {
         #[command(flatten)]
         catalog: CatalogArguments,
     },
+    /// Create a group from the backup of a group or of a cluster. Needs the operator's certificate.
+    Restore(import::RestoreArguments),
+    /// Create a group from the data directories of a stopped cluster, and retire those. Needs the operator's certificate.
+    Import(import::ImportArguments),
     /// Permanently delete a group and its data. Needs the operator's certificate.
     Delete {
         /// The group.
@@ -44,7 +48,10 @@ pub enum Command {
     },
 }
 
-pub(super) fn run_command<S: StateMachine>(command: Command) -> anyhow::Result<()> {
+pub(super) fn run_command<S: StateMachine>(
+    command: Command,
+    create_state_machine: impl FnOnce() -> anyhow::Result<S>,
+) -> anyhow::Result<()> {
     let mut output = std::io::stdout();
     match command {
         Command::Create { names, replica_count, catalog } => {
@@ -76,6 +83,8 @@ pub(super) fn run_command<S: StateMachine>(command: Command) -> anyhow::Result<(
             rows.extend(groups.iter().map(format_row));
             Ok(write!(output, "{}", format_table(&rows))?)
         }
+        Command::Restore(arguments) => import::run_restore::<S>(&arguments),
+        Command::Import(arguments) => import::run_import(arguments, create_state_machine),
         Command::Delete { name, catalog } => {
             catalog.run_with_client(Config::to_operator_config, async |client| {
                 client.delete_group(&name).await?;
@@ -85,8 +94,8 @@ pub(super) fn run_command<S: StateMachine>(command: Command) -> anyhow::Result<(
     }
 }
 
-fn list_nodes(group: &GroupRecord) -> Vec<u16> {
-    let mut nodes: Vec<_> = group.route.members.iter().map(|member| member.node.0).collect();
+fn list_nodes(members: &[RouteMember]) -> Vec<u16> {
+    let mut nodes: Vec<_> = members.iter().map(|member| member.node.0).collect();
     nodes.sort_unstable();
     nodes
 }
@@ -94,6 +103,7 @@ fn list_nodes(group: &GroupRecord) -> Vec<u16> {
 fn get_state_name(group: &GroupRecord) -> &'static str {
     match group.state {
         GroupState::Forming { .. } => "forming",
+        _ if group.is_running() && !group.is_open() => "importing",
         GroupState::Active => "active",
         GroupState::Moving(_) => "moving",
         GroupState::Deleted => "deleted",
@@ -101,13 +111,12 @@ fn get_state_name(group: &GroupRecord) -> &'static str {
 }
 
 fn format_row(group: &GroupRecord) -> Vec<String> {
-    let nodes: Vec<_> = list_nodes(group).iter().map(u16::to_string).collect();
+    let nodes: Vec<_> = list_nodes(&group.route.members).iter().map(u16::to_string).collect();
     let details = group.find_move().map_or(String::new(), |current_move| {
         let suffix = if current_move.is_cancelled { ", cancelled" } else { "" };
-        format!(
-            " from node {} to node {}{suffix}",
-            current_move.source.node, current_move.target.node
-        )
+        let [sources, targets] =
+            [&current_move.sources, &current_move.targets].map(|members| list_nodes(members));
+        format!(" from nodes {sources:?} to nodes {targets:?}{suffix}")
     });
     vec![
         group.route.name.clone(),
@@ -123,7 +132,7 @@ fn to_json(group: &GroupRecord) -> serde_json::Value {
         "name": group.route.name,
         "id": group.route.group_id.to_string(),
         "state_machine": group.state_machine,
-        "nodes": list_nodes(group),
+        "nodes": list_nodes(&group.route.members),
         "preferred_primary": group.preferred_primary,
         "state": get_state_name(group),
     })

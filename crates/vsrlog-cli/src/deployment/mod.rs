@@ -1,6 +1,8 @@
-//! The commands `deployment`, `node` and `group`, for many groups on one set of nodes.
+//! The commands `deployment`, `node`, `group` and `catalog`, for many groups on one set of nodes.
 
+mod catalog;
 mod group;
+mod import;
 mod local;
 mod node;
 
@@ -22,9 +24,12 @@ pub enum DeploymentCommand {
     /// Start, list, add and drain the nodes of a deployment.
     #[command(subcommand)]
     Node(node::Command),
-    /// Create, list and delete the groups of a deployment.
+    /// Create, list, restore and delete the groups of a deployment.
     #[command(subcommand)]
     Group(group::Command),
+    /// Show or rebuild the catalog of a deployment, which records where its groups run.
+    #[command(subcommand)]
+    Catalog(catalog::Command),
 }
 
 impl DeploymentCommand {
@@ -43,7 +48,8 @@ impl DeploymentCommand {
         match self {
             Self::Deployment(command) => local::run_command(command),
             Self::Node(command) => node::run_command(command, create_state_machine),
-            Self::Group(command) => group::run_command::<S>(command),
+            Self::Group(command) => group::run_command(command, create_state_machine),
+            Self::Catalog(command) => catalog::run_command(command),
         }
     }
 }
@@ -65,10 +71,17 @@ impl CatalogArguments {
         select_certificate: fn(&Config) -> Config,
         action: impl AsyncFnOnce(&DeploymentClient) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
+        self.run_with_config(&select_certificate(&self.config.load_config()?), action)
+    }
+
+    fn run_with_config<T>(
+        &self,
+        config: &Config,
+        action: impl AsyncFnOnce(&DeploymentClient) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
         install_logger(CLIENT_LOG_FILTER);
-        let config = select_certificate(&self.config.load_config()?);
         let client =
-            DeploymentClient::new(&config, create_client_options(self.timeout.get_timeout()))?;
+            DeploymentClient::new(config, create_client_options(self.timeout.get_timeout()))?;
         run_async(async {
             let result = action(&client).await;
             client.close().await;

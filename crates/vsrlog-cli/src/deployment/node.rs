@@ -137,6 +137,7 @@ async fn drain_node(client: &DeploymentClient, id: NodeId) -> anyhow::Result<()>
             return Ok(());
         }
         ensure!(node.record.state == NodeState::Draining, "the drain has been cancelled");
+        check_rebuild(&nodes).context("the drain continues after the rebuild")?;
         ensure!(
             node.unmovable_count == 0,
             "no other node can take {} replicas of node {id}; it stays draining, so start or add a node with room \
@@ -153,8 +154,15 @@ async fn drain_node(client: &DeploymentClient, id: NodeId) -> anyhow::Result<()>
     }
 }
 
+/// Fails while the catalog is being rebuilt.
+pub(super) fn check_rebuild(nodes: &[NodeSummary]) -> Result<(), CatalogError> {
+    let ids: Vec<_> = nodes.iter().filter(|node| node.is_awaited).map(|node| node.id.0).collect();
+    ids.is_empty().then_some(()).ok_or(CatalogError::Rebuilding(ids))
+}
+
 fn get_state_name(node: &NodeSummary) -> &'static str {
     match (node.record.state, node.is_running) {
+        _ if node.is_awaited => "awaited",
         (NodeState::Active, true) => "running",
         (NodeState::Active, false) => "silent",
         (NodeState::Draining, true) => "draining",
@@ -170,11 +178,15 @@ fn find_counts(node: &NodeSummary) -> Option<[usize; 2]> {
 }
 
 pub(super) fn format_nodes(nodes: &[NodeSummary]) -> String {
-    let mut rows = vec![create_header("node address zone state replicas primaries unready")];
+    let mut rows =
+        vec![create_header("node address zone state catalog replicas primaries unready")];
     for node in nodes {
         let (id, location) = (node.id.to_string(), &node.record.location);
         let mut row = vec![id, location.address.clone(), location.zone.to_string()];
-        row.extend([get_state_name(node).to_owned(), node.replica_count.to_string()]);
+        row.extend(
+            [get_state_name(node), if node.has_catalog { "yes" } else { "no" }].map(str::to_owned),
+        );
+        row.push(node.replica_count.to_string());
         row.extend(find_counts(node).into_iter().flatten().map(|count| count.to_string()));
         rows.push(row);
     }
@@ -187,6 +199,7 @@ fn to_json(node: &NodeSummary) -> serde_json::Value {
         "address": node.record.location.address,
         "zone": node.record.location.zone,
         "state": get_state_name(node),
+        "has_catalog": node.has_catalog,
         "replica_count": node.replica_count,
         "primary_count": find_counts(node).map(|[count, _]| count),
         "unready_count": find_counts(node).map(|[_, count]| count),

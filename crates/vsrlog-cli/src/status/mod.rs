@@ -17,9 +17,7 @@ use tokio::time::sleep;
 use vsrlog::{Client, Config};
 
 pub(crate) use self::report::{ClusterStatus, list_storage_notes};
-use crate::arguments::{
-    CLIENT_LOG_FILTER, ConfigArguments, GroupArguments, TIMEOUT_VARIABLE, create_connector,
-};
+use crate::arguments::{CLIENT_LOG_FILTER, ConfigArguments, GroupArguments, TIMEOUT_VARIABLE};
 use crate::process::{install_logger, run_async};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,7 +52,7 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     if config.check_cluster_id().is_err() {
         config.cluster_id = run_async(formation::find_cluster_id(&config, &arguments))?;
     }
-    let connector = create_connector(&config, timeout)?;
+    let connector = arguments.group.create_connector(&config, timeout)?;
     run_async(async {
         let client = connector.connect_in_background()?;
         let result = if arguments.watch {
@@ -97,12 +95,7 @@ async fn print_cluster(
 ) -> anyhow::Result<()> {
     let timeout = Duration::from_secs(arguments.wait_s.unwrap_or(0).into());
     let (status, reason) = wait_until_ready(client, config, timeout).await;
-    let report = match (arguments.json, status.find_error().is_none()) {
-        (true, _) => serde_json::to_string_pretty(&status)? + "\n",
-        (false, true) => format!("{}{}\n", status.format_replicas(), status.explanation),
-        (false, false) => status.format_replicas(),
-    };
-    std::io::stdout().write_all(report.as_bytes())?;
+    std::io::stdout().write_all(status.format_report(arguments.json)?.as_bytes())?;
     if let Some((wait_s, reason)) = arguments.wait_s.zip(reason) {
         bail!("after {wait_s} s, {reason}");
     }

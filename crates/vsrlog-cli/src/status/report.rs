@@ -111,6 +111,15 @@ impl ClusterStatus {
         if self.is_serving { error } else { Some(&self.explanation) }
     }
 
+    /// Returns a table, or a JSON object if `is_json`. The table omits what [`Self::find_error`] returns.
+    pub(crate) fn format_report(&self, is_json: bool) -> serde_json::Result<String> {
+        Ok(match (is_json, self.find_error().is_none()) {
+            (true, _) => serde_json::to_string_pretty(self)? + "\n",
+            (false, true) => format!("{}{}\n", self.format_replicas(), self.explanation),
+            (false, false) => self.format_replicas(),
+        })
+    }
+
     pub(crate) fn iter_statuses(&self) -> impl Iterator<Item = &ReplicaStatus> {
         self.replicas.iter().filter_map(|replica| replica.status.as_ref())
     }

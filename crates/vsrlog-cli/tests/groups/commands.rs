@@ -6,8 +6,8 @@ use std::process::Command;
 
 use serde_json::Value;
 use tempfile::TempDir;
-use vsrlog::Config;
 use vsrlog::testing::find_free_address;
+use vsrlog::{ArchiveConfig, Config};
 use vsrlog_harness::launcher::ReplicaProcesses;
 
 use crate::fixture::{
@@ -22,12 +22,20 @@ struct TestDeployment {
 
 impl TestDeployment {
     fn start(zones: &[u8]) -> Self {
+        Self::start_with_config(zones, |_, _| {})
+    }
+
+    /// `edit_config` also gets the directory of the deployment.
+    fn start_with_config(zones: &[u8], edit_config: impl FnOnce(&mut Config, &Path)) -> Self {
         let directory = tempfile::Builder::new().prefix("deployment test").tempdir().unwrap();
         let locations =
             zones.iter().map(|zone| format!("--node={},zone={zone}", find_free_address().unwrap()));
         expect_success(
             create_command().args(["deployment", "init"]).arg(directory.path()).args(locations),
         );
+        let mut config = Config::load(directory.path()).unwrap();
+        edit_config(&mut config, directory.path());
+        config.save(directory.path().join(vsrlog::CONFIG_FILE_NAME)).unwrap();
         let deployment =
             Self { processes: ReplicaProcesses::new(directory.path()).unwrap(), directory };
         zones.iter().for_each(|_| deployment.start_next_node());
@@ -191,6 +199,140 @@ fn backup_of_a_deleted_group_is_restored_as_a_cluster() {
     let mut tail =
         build_command_for(&restored, &format!("tail --timeout-ms {}", TIMEOUT.as_millis()));
     assert_eq!(expect_success(&mut tail), "first\nsecond\n");
+}
+
+#[test]
+fn backup_is_restored_as_a_group() {
+    let deployment = TestDeployment::start(&[0, 1, 2]);
+    deployment.run_command("group create orders");
+    deployment.run_command("append --group orders first second");
+    let backups = deployment.directory.path().join("backups");
+    expect_success(deployment.build_command("backup create --group orders --node 1").arg(&backups));
+    for (arguments, expected) in [
+        ("orders --node 2", "the group \"orders\" already exists"),
+        ("/copy --node 2", "the group name \"/copy\" is invalid"),
+        ("copy --node 2 --replica-count 4", "it needs 4 usable nodes"),
+        ("copy --node 3", "node 3 cannot take a replica"),
+        ("copy --node 2 --to-op 1000000", "op 1000000"),
+    ] {
+        let mut command = deployment.build_command(&format!("group restore {arguments}"));
+        expect_error(command.arg(&backups), expected);
+    }
+    assert_eq!(deployment.list_objects("group list --json").len(), 1);
+    deployment.run_command("group delete orders");
+    expect_success(deployment.build_command("group restore orders --node 2").arg(&backups));
+    deployment.processes.kill_replica(2);
+    deployment.run_command("append --group orders third");
+    assert_eq!(deployment.run_command("tail --group orders"), "first\nsecond\nthird\n");
+}
+
+#[test]
+fn cluster_becomes_a_group() {
+    let deployment = TestDeployment::start(&[0, 1, 2]);
+    let cluster = deployment.directory.path().join("cluster");
+    let location = format!("--replica={}", find_free_address().unwrap());
+    expect_success(create_command().arg("init").arg(&cluster).arg(location));
+    let build_start = || build_command_for(&cluster, "start --replica 0");
+    let processes = ReplicaProcesses::start_all(vec![build_start()], &cluster).unwrap();
+    let append = format!("append first --timeout-ms {}", TIMEOUT.as_millis());
+    expect_success(&mut build_command_for(&cluster, &append));
+    (0..3).for_each(|id| deployment.wait_until_ready(id));
+    let mut import = deployment.build_command("group import orders --node 0 --timeout-ms 3000");
+    import.arg(&cluster).arg("--data-directory").arg(cluster.join("replica-0"));
+    expect_error(&mut import, "these replicas are running");
+    processes.kill_replica(0);
+    expect_success(&mut import);
+    expect_error(&mut build_start(), "retired");
+    deployment.run_command("append --group orders second");
+    assert_eq!(deployment.run_command("tail --group orders"), "first\nsecond\n");
+    assert_eq!(
+        deployment.list_objects("group list --json")[0]["nodes"],
+        serde_json::json!([0, 1, 2])
+    );
+}
+
+#[test]
+fn groups_use_the_archive_until_they_are_deleted() {
+    let deployment = TestDeployment::start_with_config(&[0, 1, 2], |config, directory| {
+        let path = directory.join("archive");
+        fs::create_dir(&path).unwrap();
+        config.archive = Some(ArchiveConfig::new(path.to_str().unwrap(), 1));
+        config.storage.checkpoint_interval_mib = Some(1);
+    });
+    let count_objects = |group: &Value| {
+        let mut find = Command::new("find");
+        // A deletion may remove a directory during the search.
+        let output =
+            find.arg(deployment.directory.path().join("archive")).args(["-type", "f"]).output();
+        String::from_utf8(output.unwrap().stdout)
+            .unwrap()
+            .matches(group["id"].as_str().unwrap())
+            .count()
+    };
+    let input_path = deployment.directory.path().join("input");
+    let input: String = (0..12_000).map(|index| format!("{index:01000}\n")).collect();
+    fs::write(&input_path, &input).unwrap();
+    deployment.run_command("group create earlier");
+    assert!(deployment.run_command("mark-archive").contains("its 1 groups"));
+    deployment.run_command("group create later");
+    for name in ["earlier", "later"] {
+        let mut append = deployment.build_command(&format!("append --group {name}"));
+        expect_success(append.stdin(fs::File::open(&input_path).unwrap()));
+    }
+    let groups = deployment.list_objects("group list --json");
+    wait_until("both have a marker and a segment", || {
+        groups.iter().all(|group| count_objects(group) > 1).then_some(())
+    });
+    let backups = deployment.directory.path().join("backups");
+    expect_success(deployment.build_command("backup create --group later --node 1").arg(&backups));
+    deployment.run_command("group delete later");
+    wait_until("its objects are deleted", || (count_objects(&groups[1]) == 0).then_some(()));
+    expect_success(deployment.build_command("group restore restored --node 0").arg(&backups));
+    assert!(count_objects(&deployment.list_objects("group list restored --json")[0]) > 1);
+    for name in ["earlier", "restored"] {
+        assert!(deployment.run_command(&format!("tail --group {name}")) == input, "{name}");
+    }
+}
+
+#[test]
+fn lost_catalog_is_rebuilt_from_the_nodes() {
+    let deployment = TestDeployment::start(&[0, 1, 2]);
+    deployment.run_command("group create orders invoices");
+    deployment.run_command("append --group orders first");
+    assert!(deployment.run_command("catalog status").contains("primary"));
+    let expected_groups = deployment.list_objects("group list --json");
+    let config = deployment.load_config();
+    (0..3).for_each(|id| deployment.wait_until_ready(id));
+    for (id, node) in config.nodes.iter().enumerate() {
+        deployment.processes.kill_replica(id);
+        let path = node.data_directory.join("groups").join(config.derive_catalog_id().to_string());
+        fs::remove_dir_all(path).unwrap();
+    }
+    deployment.run_command("catalog rebuild --node 0");
+    (0..2).for_each(|id| deployment.processes.start_replica(id).unwrap());
+    wait_until("only node 2 is awaited", || {
+        let output = deployment.build_command("catalog status").output().unwrap();
+        String::from_utf8_lossy(&output.stderr).contains("awaits the nodes [2]").then_some(())
+    });
+    for arguments in ["group create orders", "group delete orders", "tail --group other"] {
+        expect_error(&mut deployment.build_command(arguments), "the catalog is being rebuilt");
+    }
+    deployment.processes.start_replica(2).unwrap();
+    (0..3).for_each(|id| deployment.wait_until_ready(id));
+    let groups = deployment.list_objects("group list --json");
+    assert!(
+        groups
+            .iter()
+            .map(|group| &group["id"])
+            .eq(expected_groups.iter().map(|group| &group["id"]))
+    );
+    deployment.run_command("append --group orders second");
+    assert_eq!(deployment.run_command("tail --group orders"), "first\nsecond\n");
+    wait_until("the catalog has three ready replicas", || {
+        let status: Value =
+            serde_json::from_str(&deployment.run_command("catalog status --json")).unwrap();
+        (status["stoppable_voter_count"] == 1).then_some(())
+    });
 }
 
 #[test]

@@ -87,6 +87,26 @@ impl TestDeployment {
         });
     }
 
+    fn list_catalog_nodes(&self) -> Vec<u16> {
+        let summaries = self.client.list_nodes().wait().unwrap().into_iter();
+        summaries.filter(|summary| summary.has_catalog).map(|summary| summary.id.0).collect()
+    }
+
+    fn wait_for_catalog(&self, expected: &[u16]) {
+        wait_until("the catalog has moved", || {
+            (self.list_catalog_nodes() == expected).then_some(())
+        });
+    }
+
+    fn wait_for_zones(&self, name: &str, expected: &[u8]) {
+        wait_until("the group has moved", || {
+            let members = self.client.find_route(name).wait().unwrap().members;
+            let mut zones: Vec<_> = members.iter().map(|member| member.zone).collect();
+            zones.sort_unstable();
+            (zones == expected).then_some(())
+        });
+    }
+
     fn drain_node(&mut self, id: u16) {
         self.client.drain_node(NodeId(id)).wait().unwrap();
         wait_until("the node is removed", || {
@@ -154,9 +174,33 @@ fn impossible_creations_name_their_cause_and_leave_nothing() {
     client.delete_group("last").wait().unwrap();
     deployment.wait_until_settled();
     assert_eq!(client.list_groups("").wait().unwrap(), []);
-    let locations = [0, 0, 1].map(create_location);
-    let result = create_deployment(deployment.directory.path().join("other"), &locations);
-    expect_message(result, "expected one zone or at least three");
+}
+
+#[test]
+fn catalog_and_groups_follow_a_deployment_from_one_node_to_three_zones() {
+    let mut deployment = TestDeployment::start(&[0], |_| {});
+    [0, 0].into_iter().for_each(|zone| _ = deployment.add_node(zone));
+    deployment.wait_for_catalog(&[0, 1, 2]);
+    let load = Load::start(&deployment.client, &deployment.create_groups(1));
+    deployment.add_node(1);
+    deployment.wait_until_settled();
+    expect_message(
+        deployment.create_group("other", 3),
+        "it needs 4 usable nodes that are spread evenly over 2 zones",
+    );
+    deployment.add_node(1);
+    deployment.wait_for_zones("topic-0", &[0, 0, 1, 1]);
+    deployment.wait_for_catalog(&[0, 1, 3, 4]);
+    deployment.wait_until_settled();
+    deployment.nodes.remove(&4);
+    load.wait_for_progress();
+    deployment.start_node(4);
+    deployment.add_node(2);
+    deployment.wait_for_zones("topic-0", &[0, 1, 2]);
+    deployment.wait_for_catalog(&[0, 1, 3, 4, 5]);
+    deployment.drain_node(3);
+    assert_eq!(deployment.list_catalog_nodes(), [0, 4, 5]);
+    load.verify_records(&deployment.client);
 }
 
 #[test]

@@ -133,12 +133,16 @@ impl Client {
         expected: &Membership,
         members: Vec<Member>,
     ) -> Result<Membership, ClientError> {
+        let count_voters = |members: &[Member]| {
+            members.iter().filter(|member| member.role != MemberRole::Standby).count()
+        };
+        let is_shrinking = count_voters(&members) < count_voters(expected.get_members());
         let command = OperatorCommand::ChangeMembership(MembershipChange {
             epoch: expected.get_epoch(),
             members,
             // Fewer than three voters are a single point of failure before the change too.
-            allows_single_point_of_failure: expected.get_voter_count() < 3,
-            allows_fewer_copies: false,
+            allows_single_point_of_failure: expected.get_voter_count() < 3 || is_shrinking,
+            allows_fewer_copies: is_shrinking,
             allows_history_loss: false,
         });
         self.repeat_command(|membership| {

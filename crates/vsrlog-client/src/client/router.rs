@@ -73,15 +73,20 @@ impl Router {
         let Some(route) = self.source.find_route(&name).await? else {
             return Err(ClientError::UnknownGroup { name });
         };
-        let (config, resources) = (self.config.to_group_config(&route)?, self.resources.clone());
-        let locator =
-            GroupLocator { name, group_id: route.group_id, source: Arc::clone(&self.source) };
-        let create_connector =
-            move || Connector::with_resources(&config, resources, Some(Arc::new(locator)));
+        let router = self.clone();
+        let create_connector = move || router.create_route_connector(&route);
         // The lookup of a host name blocks.
         match tokio::runtime::Handle::try_current() {
             Ok(_) => Connector::create_off_thread(create_connector).await,
             Err(_) => create_connector(),
         }
+    }
+
+    /// Like [`Self::create_connector`], for the group that has had `route`. It may block on the lookup of a host name.
+    pub fn create_route_connector(&self, route: &GroupRoute) -> Result<Connector, ClientError> {
+        let (name, source) = (route.name.clone(), Arc::clone(&self.source));
+        let locator = Arc::new(GroupLocator { name, group_id: route.group_id, source });
+        let config = self.config.to_group_config(route)?;
+        Connector::with_resources(&config, self.resources.clone(), Some(locator))
     }
 }

@@ -1,6 +1,5 @@
 //! The optional `[catalog]` table of a deployment, and where its catalog may run.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -14,7 +13,7 @@ use vsrlog_transport::{CertificateAuthority, Identity};
 use super::tuning::check_range;
 use super::{Config, ConfigError, ReplicaConfig, ReplicaLocation};
 
-/// How the catalog of a deployment places replicas. The values may differ between nodes and between starts.
+/// How the catalog of a deployment places replicas. The limits may differ between nodes and between starts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 #[non_exhaustive]
@@ -23,11 +22,14 @@ pub struct CatalogConfig {
     pub replacement_timeout_s: u64,
     /// The number of replicas above which this node gets no more.
     pub max_replica_count: usize,
+    /// The id of a catalog that has been rebuilt from the nodes. It must be the same in every copy of the file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<ClusterId>,
 }
 
 impl Default for CatalogConfig {
     fn default() -> Self {
-        Self { replacement_timeout_s: 300, max_replica_count: 1_024 }
+        Self { replacement_timeout_s: 300, max_replica_count: 1_024, id: None }
     }
 }
 
@@ -51,7 +53,7 @@ impl Config {
     /// Returns the id of this deployment's catalog.
     #[doc(hidden)]
     pub fn derive_catalog_id(&self) -> ClusterId {
-        ClusterId(Checksum::compute(&self.cluster_id.0).0)
+        self.catalog.id.unwrap_or_else(|| ClusterId(Checksum::compute(&self.cluster_id.0).0))
     }
 
     /// Divides the nodes that satisfy `predicate` into routes of the catalog. A node has the replica id that the catalog
@@ -113,7 +115,6 @@ impl Config {
         };
         config.complete_paths(directory);
         config.validate()?;
-        config.check_node_zones()?;
         let (id, ReplicaConfig { certificate, key, .. }) =
             (NodeId(index as u16), &config.nodes[index]);
         if !certificate.exists() {
@@ -123,17 +124,6 @@ impl Config {
         }
         *self = config;
         Ok(id)
-    }
-
-    /// Fails if the nodes are in two zones, in which a group of three would need all of its replicas for a commit.
-    #[doc(hidden)]
-    pub fn check_node_zones(&self) -> Result<(), ConfigError> {
-        let zones: BTreeSet<_> =
-            self.iter_node_locations().map(|(_, location)| location.zone).collect();
-        let message = format!(
-            "the nodes would be in the zones {zones:?}, expected one zone or at least three"
-        );
-        (zones.len() != 2).then_some(()).ok_or(ConfigError::InvalidValue(message))
     }
 
     /// Fails unless this is the configuration of a deployment.

@@ -80,7 +80,10 @@ impl Config {
             replicas[index] = ReplicaConfig { address, zone, is_removed: false, ..entry };
         }
         let (cluster_id, group_name) = (*group_id, Some(name.clone()));
-        let config = Self { cluster_id, group_name, replicas, nodes: Vec::new(), ..self.clone() };
+        let mut config =
+            Self { cluster_id, group_name, replicas, nodes: Vec::new(), ..self.clone() };
+        // The catalog has no history.
+        config.archive.take_if(|_| name.is_empty());
         config.validate()?;
         Ok(config)
     }

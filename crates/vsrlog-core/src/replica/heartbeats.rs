@@ -40,6 +40,29 @@ impl Replica {
         boot_id.into_iter().for_each(|boot_id| self.handle_crash_notice(boot_id));
     }
 
+    /// Sends heartbeats and recovery probes now. A host with a long `heartbeat_interval_ms` calls it often while a new cluster starts. The one
+    /// replica with `is_first_primary` proposes the first view once all voters can, instead of awaiting its turn.
+    pub fn handle_formation_poll(&mut self, is_first_primary: bool) {
+        let voters = self.consensus.get_membership().get_voters();
+        let can_lead = |id| {
+            id == self.id
+                || self
+                    .peers
+                    .iter_linked()
+                    .any(|(peer, heartbeat)| peer == id && heartbeat.can_lead)
+        };
+        if is_first_primary
+            && self.consensus.get_view() == View(0)
+            && voters.iter().all(can_lead)
+            && self.describe_self().can_lead
+        {
+            self.propose_view();
+        }
+        self.recovery.resend_timer = Default::default();
+        self.actions.request_heartbeat();
+        self.actions.request_step();
+    }
+
     /// Returns what this replica's heartbeat says now, without its times and the fields of a link.
     pub(super) fn describe_self(&self) -> Heartbeat {
         let head = self.consensus.get_head();

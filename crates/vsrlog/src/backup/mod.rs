@@ -47,7 +47,7 @@ pub use self::copy::{BackupOptions, BackupSummary, create_backup, create_backup_
 pub use self::prune::{prune_backups, prune_backups_for};
 pub use self::repository::Repository;
 pub(crate) use self::restore::write_initial_directory;
-pub use self::restore::{restore_backup, restore_backup_with_archive};
+pub use self::restore::{restore_backup, restore_backup_as_group, restore_backup_with_archive};
 pub(crate) use self::retirement::find_retirement_marker;
 pub use self::source_directories::{Survivor, Survivors};
 pub use self::verify::BackupVerification;

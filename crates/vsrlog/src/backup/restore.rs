@@ -17,7 +17,7 @@ use vsrlog_format::entry::{EntryKind, EntryRange, LogHead};
 use vsrlog_format::op_gaps::{OpGap, OpGaps};
 use vsrlog_format::quorum::{MemberRole, Membership, MembershipRecord};
 use vsrlog_format::storage::{DurableState, StoredReplyMark, WriteCommand, WriteOperation};
-use vsrlog_format::types::{Epoch, OpNumber, ReplicaId, StateMachineName};
+use vsrlog_format::types::{ClusterId, Epoch, OpNumber, ReplicaId, StateMachineName};
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageError, format_directory};
 
 use super::executables::Executables;
@@ -28,6 +28,7 @@ use super::segment_loss::use_earlier_checkpoint;
 use super::sources::{find_segment_numbers, iter_segments_after, open_checkpoint};
 use super::{BackupError, Progress, Repository, RestoreRange, create_storage_error};
 use crate::create::create_cluster_with;
+use crate::group_import::GroupImport;
 use crate::objects::{Location, SegmentObjects};
 use crate::plain_log::compute_migration_space;
 use crate::{ArchiveConfig, Config, PlainLog, ReplicaLocation, StateMachine};
@@ -64,6 +65,38 @@ pub fn restore_backup_with_archive(
     locations: &[ReplicaLocation],
     archive: Option<ArchiveConfig>,
 ) -> Result<(Config, LogHead), BackupError> {
+    restore_into(repository, last_op, Destination::Cluster(directory.as_ref(), locations), archive)
+}
+
+/// Like [`restore_backup`], into the directory of a new group. Old history goes to the deployment's archive.
+pub fn restore_backup_as_group(
+    repository: &Repository,
+    last_op: Option<OpNumber>,
+    import: &GroupImport,
+) -> Result<LogHead, BackupError> {
+    Ok(restore_into(repository, last_op, Destination::Group(import), None)?.1)
+}
+
+/// What gets the restored state.
+#[derive(Clone, Copy)]
+pub(super) enum Destination<'a> {
+    /// A new cluster in this directory, with replicas at these locations.
+    Cluster(&'a Path, &'a [ReplicaLocation]),
+    Group(&'a GroupImport),
+}
+
+impl<'a> Destination<'a> {
+    pub(super) fn get_locations(self) -> &'a [ReplicaLocation] {
+        if let Self::Cluster(_, locations) = self { locations } else { &[] }
+    }
+}
+
+fn restore_into(
+    repository: &Repository,
+    last_op: Option<OpNumber>,
+    destination: Destination<'_>,
+    archive: Option<ArchiveConfig>,
+) -> Result<(Config, LogHead), BackupError> {
     let mut previous = repository.load_config()?;
     let inherits_archive = archive.as_ref().map(|config| &config.url)
         == previous.archive.as_ref().map(|config| &config.url);
@@ -83,7 +116,7 @@ pub fn restore_backup_with_archive(
         options if options.log_retention == 0 => 0,
         options => options.log_retention.saturating_add(2 * options.segment_size),
     };
-    let roles = repository.load_layout()?.select_roles(locations);
+    let roles = repository.load_layout()?.select_roles(destination.get_locations());
     let mut usable = ranges;
     usable.retain(|range| (range.checkpoint.head.op..=range.head.op).contains(&op));
     let read_log = |ops: RangeInclusive<OpNumber>| -> BoxedLog {
@@ -107,7 +140,7 @@ pub fn restore_backup_with_archive(
                 inherits_archive,
                 omits_damaged_segments,
             };
-            state.create_cluster(&previous, directory.as_ref(), locations, &roles, None)
+            state.create_cluster(&previous, destination, &roles, None)
         };
         let select_log = |size| find_trimmed_op(repository, checkpoint.head, size);
         let start_op = repository.catalog.find_log_start(checkpoint.head.op);
@@ -164,7 +197,7 @@ pub fn restore_backup_with_archive(
         && usable.iter().any(|range| current.catalog.checkpoints.contains(&range.checkpoint))
     {
         let archive = previous.archive;
-        return restore_backup_with_archive(&current, last_op, directory, locations, archive);
+        return restore_into(&current, last_op, destination, archive);
     }
     let (config, head) = result.ok_or_else(|| BackupError::OpNotCovered {
         op: gaps.to_original_op(op),
@@ -313,24 +346,21 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
     pub(super) fn create_cluster(
         self,
         previous: &Config,
-        directory: &Path,
-        locations: &[ReplicaLocation],
+        destination: Destination<'_>,
         roles: &[MemberRole],
         retirement: Option<&Retirement>,
     ) -> Result<(Config, LogHead), BackupError> {
         let voter_count = roles.iter().filter(|role| **role == MemberRole::Voter).count();
         let (mut head, mut markers) = (LogHead::default(), Markers::default());
-        let config = create_cluster_with(directory, locations, voter_count, |config| {
-            config.protocol = previous.protocol.clone();
-            limit_rollback_tolerance(config);
-            config.storage = previous.storage.clone();
-            config.network = previous.network.clone();
-            let archive = configure_archive(config, previous, self.inherits_archive)?;
+        let inherits_archive = self.inherits_archive;
+        let write_state = |config: &Config,
+                           archive: Option<Arc<SegmentObjects>>,
+                           template_id: ClusterId| {
             let result = self.write_directories(config, roles, archive.as_ref()).and_then(|head| {
-                let previous_prefix = previous.cluster_id.to_string();
+                let template_prefix = template_id.to_string();
                 archive
                     .iter()
-                    .try_for_each(|archive| archive.write_marker_like(&previous_prefix))?;
+                    .try_for_each(|archive| archive.write_marker_like(&template_prefix))?;
                 if let Some(retirement) = retirement {
                     markers = retirement.write_markers(previous.cluster_id, config.cluster_id)?;
                 }
@@ -341,7 +371,20 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
                 let _ = archive.delete_before::<BackupError>(u64::MAX, &|| Ok(()));
             }
             result.map(|last_entry| head = last_entry)
-        })?;
+        };
+        let config = match destination {
+            Destination::Cluster(directory, locations) => {
+                create_cluster_with(directory, locations, voter_count, |config| {
+                    config.protocol = previous.protocol.clone();
+                    limit_rollback_tolerance(config);
+                    config.storage = previous.storage.clone();
+                    config.network = previous.network.clone();
+                    let archive = configure_archive(config, previous, inherits_archive)?;
+                    write_state(config, archive, previous.cluster_id)
+                })?
+            }
+            Destination::Group(import) => import.write_directory(write_state)?,
+        };
         markers.keep_files();
         Ok((config, head))
     }
@@ -660,8 +703,7 @@ mod tests {
 
         let result = state.create_cluster(
             &previous,
-            &join_path("new"),
-            &locations,
+            Destination::Cluster(&join_path("new"), &locations),
             &[MemberRole::Voter],
             None,
         );

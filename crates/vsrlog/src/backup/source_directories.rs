@@ -33,11 +33,12 @@ use super::merged_log::{MergedLog, SourceLog};
 use super::required_log::{
     RequiredOpReader, assume_required_op, check_unconfirmed_ops, is_log_required, to_stored_ranges,
 };
-use super::restore::{State, lacks_space};
+use super::restore::{Destination, State, lacks_space};
 use super::retirement::{Retirement, find_retirement_marker};
 use super::segment_loss::use_earlier_checkpoint;
 use super::sources::{read_directories, require_archive_marker};
 use super::{BackupError, check_cluster, create_storage_error};
+use crate::group_import::GroupImport;
 use crate::log_reader::{refuse_restore, verify_checkpoint};
 use crate::objects::SegmentObjects;
 use crate::storage::LogReader;
@@ -313,12 +314,20 @@ impl Survivors {
     /// It marks the directories as retired, so that no replica starts on them. They remain valid arguments of another
     /// call.
     pub fn create_cluster(
-        mut self,
+        self,
         directory: impl AsRef<Path>,
         locations: &[ReplicaLocation],
     ) -> Result<Config, BackupError> {
-        let (directory, archive) =
-            (directory.as_ref(), SegmentObjects::open_archive(&self.config)?);
+        self.copy_into(Destination::Cluster(directory.as_ref(), locations))
+    }
+
+    /// Like [`Self::create_cluster`], into the directory of a new group.
+    pub fn create_group(self, import: &GroupImport) -> Result<(), BackupError> {
+        self.copy_into(Destination::Group(import)).map(drop)
+    }
+
+    fn copy_into(mut self, destination: Destination<'_>) -> Result<Config, BackupError> {
+        let archive = SegmentObjects::open_archive(&self.config)?;
         let directories = self.readers.iter().map(|reader| &reader.metadata);
         let checkpoints = match self.allows_unconfirmed_checkpoint {
             true => self.log.checkpoints.clone(),
@@ -332,28 +341,15 @@ impl Survivors {
         self.create_retirement().check_directories()?;
         let marked_chunks = require_archive_marker(chunks.clone(), archive.clone());
         if self.omits_recomputable_segments {
-            return self.create_from_chunks(
-                directory,
-                locations,
-                &checkpoints,
-                marked_chunks,
-                true,
-            );
+            return self.create_from_chunks(destination, &checkpoints, marked_chunks, true);
         }
         // An earlier checkpoint may recompute a damaged segment, so the first attempt omits none.
-        match (self.create_from_chunks(directory, locations, &checkpoints, chunks, false), &archive)
-        {
+        match (self.create_from_chunks(destination, &checkpoints, chunks, false), &archive) {
             (Err(error), _)
                 if self.allows_history_loss && !matches!(error, BackupError::Create(_)) =>
             {
                 let mut create_from = |checkpoints: &[CheckpointDescriptor]| {
-                    self.create_from_chunks(
-                        directory,
-                        locations,
-                        checkpoints,
-                        marked_chunks.clone(),
-                        true,
-                    )
+                    self.create_from_chunks(destination, checkpoints, marked_chunks.clone(), true)
                 };
                 use_earlier_checkpoint(&marked_chunks, &checkpoints, |checkpoint| {
                     create_from(&[checkpoint])
@@ -389,8 +385,7 @@ impl Survivors {
     /// Uses the last of `checkpoints` for which `chunks` has the necessary segments.
     fn create_from_chunks(
         &mut self,
-        directory: &Path,
-        locations: &[ReplicaLocation],
+        destination: Destination<'_>,
         checkpoints: &[CheckpointDescriptor],
         chunks: Arc<dyn ChunkStore>,
         omits_damaged_segments: bool,
@@ -412,7 +407,8 @@ impl Survivors {
         }
         let retirement = self.create_retirement();
         let mut sources = list_sources(&self.source_directories, &mut self.readers);
-        let roles = Layout::new(&self.config, Some(&self.membership)).select_roles(locations);
+        let roles = Layout::new(&self.config, Some(&self.membership))
+            .select_roles(destination.get_locations());
         let absent_member = (self.membership.iter_replicas())
             .find(|&id| self.source_directories.iter().all(|source| source.replica != id));
         let mut unconfirmed_ops = Vec::new();
@@ -484,7 +480,7 @@ impl Survivors {
                     inherits_archive: true,
                     omits_damaged_segments,
                 };
-                state.create_cluster(&self.config, directory, locations, &roles, Some(&retirement))
+                state.create_cluster(&self.config, destination, &roles, Some(&retirement))
             };
             let mut trimmed_op = trimmed_op;
             result = create_cluster(&earlier_logs, trimmed_op);

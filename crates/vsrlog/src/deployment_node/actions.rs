@@ -5,21 +5,24 @@ use std::time::Instant;
 
 use tokio::sync::Semaphore;
 use vsrlog_catalog::{
-    Action, Answer, GroupRecord, MembershipStep, Move, Query, Request, plan_membership_step,
+    Action, Answer, FINAL_EPOCH, GroupRecord, GroupState, MembershipStep, Move, Query, Request,
+    StoredReplica, plan_membership_step, select_start_route,
 };
-use vsrlog_format::types::ReplicaId;
+use vsrlog_format::types::Epoch;
+use vsrlog_storage::ReplicaIdentity;
 
 use super::{CALL_TIMEOUT, NodeContext};
 use crate::client::{Client, ClientError, reject_answer};
 use crate::deployment::format_group;
-use crate::replica::Replica;
+use crate::group_archive::{delete_group_archive, mark_group_archive};
+use crate::replica::{Replica, ReplicaOptions};
 
 /// The result of an action that has succeeded.
 pub(super) enum Outcome {
     Done,
     Started(Box<Replica>),
-    /// No replica has started, because the directory has this id.
-    OtherReplica(ReplicaId),
+    /// The directory was neither started nor deleted, because it has another replica than the record expects.
+    OtherReplica(StoredReplica),
     Deleted,
     /// The catalog has applied or refused the request.
     Answered(Request),
@@ -50,8 +53,10 @@ pub(super) async fn run_action(
     // Another node may be able to take a new replica that this one cannot create.
     let withdrawal = match group.find_move() {
         _ if !matches!(action, Action::Format | Action::Start) => None,
-        Some(Move { id, target, .. }) if target.node == context.id => {
-            Some(Request::CancelMove { group_id, move_id: *id })
+        Some(Move { id, targets, .. })
+            if targets.iter().any(|target| target.node == context.id) =>
+        {
+            Some(Request::CancelMove { group_id, move_id: *id, failed_target: Some(context.id) })
         }
         _ => group.is_forming().then_some(Request::AbandonFormation { group_id }),
     };
@@ -75,10 +80,8 @@ async fn attempt_action(
     action: Action,
     replica: Option<Replica>,
 ) -> Result<Outcome, String> {
-    let group_id = group.route.group_id;
-    let route = group.to_complete_route();
     let result = match action {
-        Action::Format | Action::Start | Action::Delete => {
+        Action::Format | Action::Start | Action::Delete(_) => {
             // A state machine that blocks delays this, so it holds no permit.
             if let Some(replica) = replica {
                 run_blocking(move || drop(replica)).await?;
@@ -88,54 +91,21 @@ async fn attempt_action(
                 true => None,
                 false => limits.disk_permits.acquire().await.ok(),
             };
-            return run_blocking(move || {
-                if action == Action::Delete {
-                    // Either the directory or the catalog is an old copy, and the ids do not show which.
-                    let member = route.find_member(context.id);
-                    if let Some((member, stored_id)) =
-                        member.zip(context.directories.read_replica_id(group_id))
-                        && member.replica != stored_id
-                    {
-                        let path = (context.directories.preserve_directory(group_id))
-                            .map_err(|error| error.to_string())?;
-                        tracing::warn!(
-                            group = route.name,
-                            "the directory has replica {stored_id}, and the catalog expects {}; it is kept as {}",
-                            member.replica,
-                            path.display()
-                        );
-                        return Ok(Outcome::Deleted);
-                    }
-                    context
-                        .directories
-                        .delete_directory(group_id)
-                        .map_err(|error| error.to_string())?;
-                    tracing::info!(group = route.name, id = %group_id, "deleted the replica");
-                    return Ok(Outcome::Deleted);
+            return run_blocking(move || match action {
+                Action::Delete(max_epoch) => {
+                    delete_replica(&context, &group, max_epoch).map_err(|error| error.to_string())
                 }
-                let config =
-                    context.config.to_group_config(&route).map_err(|error| error.to_string())?;
-                if action == Action::Format {
-                    format_group(&config, context.id).map_err(|error| error.to_string())?;
-                    return Ok(Outcome::Done);
-                }
-                let stored_replica = context.directories.read_replica_id(group_id);
-                if let Some(id) = stored_replica
-                    .filter(|&id| config.get_replica_on_node(context.id).ok() != Some(id))
-                {
-                    return Ok(Outcome::OtherReplica(id));
-                }
-                let state_machines = &context.state_machines;
-                state_machines
-                    .start_replica(&group.state_machine, &context.node, &config)
-                    .map(|replica| Outcome::Started(Box::new(replica)))
+                _ => start_replica(&context, &group, action == Action::Format),
             })
             .await?;
         }
-        Action::Report(request) => submit_report(&context, request).await,
+        Action::Report(request) | Action::CancelMove(request) => {
+            submit_report(&context, request).await
+        }
         Action::ChangeMembers | Action::HandOver(_) => {
             let _permit = limits.client_permits.acquire().await;
-            let client = context.catalog.connect_group(&route, CALL_TIMEOUT).await;
+            let client =
+                context.catalog.connect_group(&group.to_complete_route(), CALL_TIMEOUT).await;
             let client = client.map_err(|error| error.to_string())?;
             let result = match action {
                 Action::HandOver(successor) => {
@@ -148,6 +118,76 @@ async fn attempt_action(
         }
     };
     result.map_err(|error| error.to_string())
+}
+
+fn to_stored_replica(identity: &ReplicaIdentity) -> StoredReplica {
+    StoredReplica { id: identity.replica, epoch: identity.membership.get_epoch() }
+}
+
+/// If `is_new`, it first creates the initial directory.
+fn start_replica(
+    context: &NodeContext,
+    group: &GroupRecord,
+    is_new: bool,
+) -> Result<Outcome, String> {
+    // The start reports a directory that cannot be read.
+    let identity = context.directories.read_identity(group.route.group_id).ok().flatten();
+    let route =
+        select_start_route(group, context.id, identity.as_ref().map(|stored| &stored.membership));
+    let own_id = route.find_member(context.id).map(|member| member.replica);
+    if let Some(identity) = identity.filter(|identity| Some(identity.replica) != own_id) {
+        return Ok(Outcome::OtherReplica(to_stored_replica(&identity)));
+    }
+    let config = context.config.to_group_config(&route).map_err(|error| error.to_string())?;
+    if is_new {
+        if let Err(error) = mark_group_archive(&context.config, route.group_id) {
+            tracing::warn!(
+                group = route.name,
+                "run `mark-archive` once the archive works: {error}"
+            );
+        }
+        format_group(&config, context.id).map_err(|error| error.to_string())?;
+    }
+    // A directory that this call has created is no old copy.
+    let options = ReplicaOptions { trust_disk: is_new, ..ReplicaOptions::default() };
+    (context.state_machines.start_replica(&group.state_machine, &context.node, &config, options))
+        .map(|replica| Outcome::Started(Box::new(replica)))
+}
+
+/// Carries out [`Action::Delete`] for a replica that has stopped. A directory that may still be needed is only renamed.
+fn delete_replica(
+    context: &NodeContext,
+    group: &GroupRecord,
+    max_epoch: Option<Epoch>,
+) -> std::io::Result<Outcome> {
+    let (directories, group_id, name) =
+        (&context.directories, group.route.group_id, &group.route.name);
+    let is_obsolete = match (max_epoch, directories.read_identity(group_id)) {
+        (Some(FINAL_EPOCH), _) | (_, Ok(None)) => true,
+        (_, Err(_)) => false,
+        (None, Ok(Some(_))) => directories.is_unused(group_id),
+        (Some(epoch), Ok(Some(identity))) if identity.membership.get_epoch() > epoch => {
+            return Ok(Outcome::OtherReplica(to_stored_replica(&identity)));
+        }
+        (Some(_), Ok(Some(_))) => true,
+    };
+    if is_obsolete {
+        if group.state == GroupState::Deleted
+            && let Err(error) = delete_group_archive(&context.config, group_id)
+        {
+            tracing::warn!(group = name, "the archive keeps the objects below {group_id}: {error}");
+        }
+        directories.delete_directory(group_id)?;
+        tracing::info!(group = name, id = %group_id, "deleted the replica");
+    } else {
+        let path = directories.preserve_directory(group_id)?;
+        tracing::warn!(
+            group = name,
+            "the catalog has removed the replica, but its directory does not confirm that; it is kept as {}",
+            path.display()
+        );
+    }
+    Ok(Outcome::Deleted)
 }
 
 async fn run_blocking<T: Send + 'static>(
@@ -182,7 +222,7 @@ async fn change_members(
                 client.replace_membership(&membership, members).await?;
             }
             Some(MembershipStep::Report(request)) => {
-                tracing::info!(group = group.route.name, ?request, "finished a move");
+                tracing::info!(group = group.route.name, ?request, "reported the members");
                 return submit_report(context, request).await;
             }
             None => return Ok(Outcome::Done),

@@ -71,13 +71,17 @@ pub(super) async fn send_heartbeats(context: &Arc<NodeContext>) -> CatalogError 
     }
 }
 
-/// Answers `query` after `delay`.
+/// Submits `requests`, and answers `query` after `delay`.
 pub(super) async fn read_assignments(
     context: Arc<NodeContext>,
+    requests: Vec<Request>,
     query: Query,
     delay: Duration,
 ) -> Result<Assignments, ClientError> {
     sleep(delay).await;
+    for request in &requests {
+        context.catalog.submit_request(request).await?;
+    }
     match context.catalog.read_answer(&query).await? {
         Answer::Assignments(assignments) => Ok(assignments),
         answer => Err(reject_answer(&answer)),
@@ -100,8 +104,9 @@ pub(super) async fn submit_plans(
             let route =
                 context.config.list_catalog_routes(|_| true)[0].with_membership(&membership);
             let nodes = context.config.iter_node_locations().collect();
-            let result =
-                context.catalog.submit_request(&Request::Initialize { route, nodes }).await;
+            let is_rebuilt = context.config.catalog.id.is_some();
+            let request = Request::Initialize { route, nodes, is_rebuilt };
+            let result = context.catalog.submit_request(&request).await;
             is_initialized = matches!(result, Ok(()) | Err(ClientError::Catalog(_)));
         }
         let replacement_timeout = Duration::from_secs(context.config.catalog.replacement_timeout_s);

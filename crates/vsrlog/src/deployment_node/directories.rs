@@ -1,13 +1,13 @@
 //! The files of a node: the saved records of its groups, and the directory of each.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use vsrlog_catalog::{CATALOG_NAME, Catalog, GroupRecord, GroupState};
-use vsrlog_executor::typed::TypedStateMachine;
-use vsrlog_format::route::{GroupRoute, NodeId};
-use vsrlog_format::types::{ClusterId, ReplicaId};
+use vsrlog_catalog::{CATALOG_NAME, Catalog, GroupRecord};
+use vsrlog_format::entry::EntryKind;
+use vsrlog_format::route::GroupRoute;
+use vsrlog_format::types::{ClusterId, OpNumber};
+use vsrlog_storage::{ReplicaIdentity, StorageError};
 
 use crate::config::GROUP_DIRECTORY;
 use crate::files::{replace_file, sync_directory};
@@ -32,7 +32,7 @@ impl GroupDirectories {
         }
     }
 
-    fn get_path(&self, group_id: ClusterId) -> PathBuf {
+    pub(super) fn get_path(&self, group_id: ClusterId) -> PathBuf {
         self.parent_path.join(group_id.to_string())
     }
 
@@ -55,36 +55,40 @@ impl GroupDirectories {
         })
     }
 
-    /// Returns a record with which the catalog's replica on `node` starts, if it has a directory and no saved record.
-    pub(super) fn read_catalog_record(
-        &self,
-        group_id: ClusterId,
-        node: NodeId,
-    ) -> Option<GroupRecord> {
-        if !self.may_have_directory(group_id) {
-            return None;
-        }
-        let result = Replica::read_stored_identity(&self.get_path(group_id));
+    /// Returns a record with which the catalog's replica starts, if it has a directory and no saved record.
+    pub(super) fn read_catalog_record(&self, group_id: ClusterId) -> Option<GroupRecord> {
         let log_error = |error| tracing::warn!("cannot read the directory of the catalog: {error}");
-        let identity = result.map_err(log_error).ok()??;
+        let identity = self.read_identity(group_id).map_err(log_error).ok()??;
         let route = GroupRoute {
             group_id,
             name: CATALOG_NAME.to_owned(),
             generation: 0,
             members: Vec::new(),
         };
-        Some(GroupRecord {
-            route: route.with_membership(&identity.membership),
-            state_machine: Catalog::NAME.to_owned(),
-            state: GroupState::Active,
-            preferred_primary: node,
-            tombstones: BTreeMap::new(),
-        })
+        Some(Catalog::create_own_record(route.with_membership(&identity.membership)))
     }
 
-    /// Returns `None` if there is no directory, or if it cannot be read, which the start of its replica reports.
-    pub(super) fn read_replica_id(&self, group_id: ClusterId) -> Option<ReplicaId> {
-        Some(Replica::read_stored_identity(&self.get_path(group_id)).ok()??.replica)
+    /// Returns `None` if no replica has written a directory.
+    pub(super) fn read_identity(
+        &self,
+        group_id: ClusterId,
+    ) -> Result<Option<ReplicaIdentity>, StorageError> {
+        if !self.may_have_directory(group_id) {
+            return Ok(None);
+        }
+        match Replica::read_stored_identity(&self.get_path(group_id)) {
+            Err(StorageError::NotFormatted) => Ok(None),
+            Ok(None) => Err(StorageError::NotFormatted),
+            result => result,
+        }
+    }
+
+    /// Returns whether the stopped replica of the group certainly has no request of a client.
+    pub(super) fn is_unused(&self, group_id: ClusterId) -> bool {
+        let Ok(log) = crate::read_log(self.get_path(group_id)) else { return false };
+        log.get_trimmed_op() == OpNumber(0)
+            && (log.into_iter())
+                .all(|entry| entry.is_ok_and(|entry| entry.get_header().kind != EntryKind::Request))
     }
 
     pub(super) fn save_records(&self, records: &[GroupRecord]) -> io::Result<()> {

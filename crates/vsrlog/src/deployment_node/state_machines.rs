@@ -11,7 +11,7 @@ use vsrlog_executor::wrapper::{Wrapped, Wrapper};
 use crate::config::Config;
 use crate::replica::{Node, Replica, ReplicaOptions};
 
-type Starter = Box<dyn Fn(&Node, &Config) -> Result<Replica, String> + Send + Sync>;
+type Starter = Box<dyn Fn(&Node, &Config, ReplicaOptions) -> Result<Replica, String> + Send + Sync>;
 
 /// Always has the catalog.
 pub(super) struct StateMachines(BTreeMap<&'static str, Starter>);
@@ -27,9 +27,9 @@ impl StateMachines {
         &mut self,
         create_state_machine: impl Fn() -> Result<S, E> + Send + Sync + 'static,
     ) {
-        let start_replica = move |node: &Node, config: &Config| {
+        let start_replica = move |node: &Node, config: &Config, options| {
             let state_machine = create_state_machine().map_err(|error| format!("{error:#}"))?;
-            let result = node.start_replica(config, ReplicaOptions::default(), state_machine);
+            let result = node.start_replica(config, options, state_machine);
             result.map_err(|error| error.to_string())
         };
         self.0.insert(S::get_name(), Box::new(start_replica));
@@ -44,11 +44,13 @@ impl StateMachines {
         name: &str,
         node: &Node,
         group_config: &Config,
+        options: ReplicaOptions,
     ) -> Result<Replica, String> {
         let starter = self.0.get(name);
         starter.ok_or_else(|| format!("this program lacks the state machine {name:?}"))?(
             node,
             group_config,
+            options,
         )
     }
 }

@@ -9,10 +9,10 @@ use futures_util::FutureExt;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
-use vsrlog_catalog::{Action, GroupRecord, LocalState, Reconciler};
+use vsrlog_catalog::{Action, GroupRecord, LocalState, Reconciler, StoredReplica};
 use vsrlog_core::FatalError;
 use vsrlog_format::quorum::Membership;
-use vsrlog_format::types::{ClusterId, ReplicaId};
+use vsrlog_format::types::ClusterId;
 
 use super::actions::{ActionLimits, Outcome, run_action};
 use super::catalog_calls::{read_assignments, select_poll_interval, send_heartbeats, submit_plans};
@@ -25,16 +25,14 @@ const RECONCILE_INTERVAL: Duration = Duration::from_millis(250);
 /// The delay after an action that the node's records may not show yet.
 const REPETITION_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
-/// A preferred primary that is shutting down, or that has just lost its role for lagging, does not get it back at once.
-const HANDOVER_DELAY: Duration = Duration::from_secs(2);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// What the supervisor has of one group.
 #[derive(Default)]
 struct Slot {
     replica: Option<Replica>,
-    /// The id in its directory, once that has been opened.
-    stored_replica: Option<ReplicaId>,
+    /// What its directory has, once that has been read.
+    stored_replica: Option<StoredReplica>,
     /// Whether its last replica has stopped because the group has removed it.
     is_removed: bool,
     is_busy: bool,
@@ -43,8 +41,8 @@ struct Slot {
     /// The failures since the replica was last ready, and the last one's message.
     failure_count: u32,
     error: Option<String>,
-    /// Since when the reconciler has asked for a handover.
-    handover_time: Option<Instant>,
+    /// The action that waits for its delay, and since when the reconciler has asked for it.
+    delayed_action: Option<(Action, Instant)>,
 }
 
 pub(super) struct Supervisor {
@@ -125,8 +123,18 @@ impl Supervisor {
             tracing::warn!("cannot remove the remains of deleted groups: {error}");
         }
         let mut records = directories.load_records();
+        let catalog_id = config.derive_catalog_id();
+        for record in records
+            .extract_if(.., |record| record.is_catalog() && record.route.group_id != catalog_id)
+        {
+            let path = directories.get_path(record.route.group_id);
+            tracing::warn!(
+                "catalog.id has changed, so this node no longer uses {}",
+                path.display()
+            );
+        }
         if !records.iter().any(GroupRecord::is_catalog) {
-            records.extend(directories.read_catalog_record(config.derive_catalog_id(), id));
+            records.extend(directories.read_catalog_record(catalog_id));
         }
         if let Some(record) = records.iter().find(|record| record.is_catalog()) {
             context.catalog.set_route(record.to_complete_route());
@@ -144,10 +152,11 @@ impl Supervisor {
 
     async fn reconcile_forever(&mut self) -> Infallible {
         let (context, mut change_time) = (Arc::clone(&self.context), Instant::now());
-        let start_poll = |reconciler: &Reconciler, delay| {
-            Box::pin(read_assignments(Arc::clone(&context), reconciler.create_query(), delay))
+        let start_poll = |reconciler: &Reconciler, requests, delay| {
+            let query = reconciler.create_query();
+            Box::pin(read_assignments(Arc::clone(&context), requests, query, delay))
         };
-        let mut poll = start_poll(&self.reconciler, Duration::ZERO);
+        let mut poll = start_poll(&self.reconciler, Vec::new(), Duration::ZERO);
         let mut timer = tokio::time::interval(RECONCILE_INTERVAL);
         timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
@@ -158,8 +167,12 @@ impl Supervisor {
                     self.reconcile_all_groups();
                 }
                 result = &mut poll => {
+                    let mut requests = Vec::new();
                     // The heartbeats report an unavailable catalog.
                     if let Ok(assignments) = result {
+                        if assignments.awaits_records {
+                            requests = self.reconciler.create_restore_requests();
+                        }
                         for group in &assignments.groups {
                             changed_ids.push(group.route.group_id);
                             self.slots.entry(group.route.group_id).or_default().retry_time = None;
@@ -177,7 +190,7 @@ impl Supervisor {
                     let groups = self.reconciler.get_groups().values();
                     let forming_groups = groups.filter(|group| group.is_forming());
                     changed_ids.extend(forming_groups.map(|group| group.route.group_id));
-                    poll = start_poll(&self.reconciler, select_poll_interval(change_time));
+                    poll = start_poll(&self.reconciler, requests, select_poll_interval(change_time));
                 }
                 Some(result) = self.tasks.join_next() => {
                     let (group_id, outcome) = result.expect("an action neither panics nor is aborted");
@@ -212,12 +225,13 @@ impl Supervisor {
         match outcome {
             Ok(Outcome::Done) => {}
             Ok(Outcome::Started(replica)) => {
-                (slot.stored_replica, slot.is_removed) = (Some(replica.get_status().id), false);
-                slot.replica = Some(*replica);
+                (slot.replica, slot.is_removed) = (Some(*replica), false)
             }
-            Ok(Outcome::OtherReplica(id)) => {
-                slot.stored_replica = Some(id);
-                slot.record_failure(format!("its directory is of the former member {id}"));
+            Ok(Outcome::OtherReplica(stored @ StoredReplica { id, epoch })) => {
+                slot.stored_replica = Some(stored);
+                slot.record_failure(format!(
+                    "its directory has replica {id} of epoch {epoch}, which the catalog does not expect"
+                ));
             }
             Ok(Outcome::Deleted) => *slot = Slot::default(),
             Ok(Outcome::Answered(request)) => self.reconciler.handle_reply(&request),
@@ -244,7 +258,7 @@ impl Supervisor {
             tracing::warn!(
                 ids = ?status.unlisted_groups,
                 "the catalog does not list these groups for this node, so its disk or the catalog is an old copy; \
-                 their directories stay unless their groups have removed them"
+                 their directories stay unless their groups have removed them; `catalog rebuild` repairs an old catalog"
             );
         }
         self.context.status.send_replace(status);
@@ -255,8 +269,15 @@ impl Supervisor {
         let Some(group) = self.reconciler.get_groups().get(&group_id) else { return };
         let (slot, now) = (self.slots.entry(group_id).or_default(), Instant::now());
         slot.discard_stopped_replica(&group.route.name);
+        if let Some(replica) = slot.replica.as_ref().filter(|_| group.is_forming()) {
+            replica.poll_formation(group.preferred_primary == self.context.id);
+        }
         let status = slot.replica.as_ref().map(Replica::get_status);
         let is_ready = status.as_ref().is_some_and(|status| status.is_ready());
+        if let Some(status) = &status {
+            let epoch = status.membership.get_epoch();
+            slot.stored_replica = Some(StoredReplica { id: status.id, epoch });
+        }
         if is_ready {
             (slot.failure_count, slot.error) = (0, None);
         }
@@ -293,27 +314,21 @@ impl Supervisor {
         if slot.is_busy || slot.retry_time.is_some_and(|time| now < time) {
             return;
         }
-        let (action, handover_time) = (
-            self.reconciler.select_action(
-                group_id,
-                &local,
-                slot.stored_replica.filter(|_| local != LocalState::Absent),
-            ),
-            slot.handover_time.take(),
-        );
-        let Some(action) = action else { return };
-        match action {
-            Action::HandOver(_) if handover_time.is_none_or(|time| now < time + HANDOVER_DELAY) => {
-                slot.handover_time = handover_time.or(Some(now));
-                return;
-            }
-            Action::Report(_) | Action::ChangeMembers => {
-                slot.retry_time = Some(now + REPETITION_DELAY)
-            }
-            _ => {}
+        let stored_replica = slot.stored_replica.filter(|_| local != LocalState::Absent);
+        let delayed_action = slot.delayed_action.take();
+        let Some(action) = self.reconciler.select_action(group_id, &local, stored_replica) else {
+            return;
+        };
+        let delayed_action = delayed_action.filter(|(other, _)| *other == action);
+        let request_time = delayed_action.map_or(now, |(_, time)| time);
+        if now < request_time + action.get_delay() {
+            slot.delayed_action = Some((action, request_time));
+            return;
+        } else if matches!(action, Action::Report(_) | Action::ChangeMembers) {
+            slot.retry_time = Some(now + REPETITION_DELAY);
         }
         slot.is_busy = true;
-        let replica = slot.replica.take_if(|_| action == Action::Delete);
+        let replica = slot.replica.take_if(|_| matches!(action, Action::Delete(_)));
         let group = self.reconciler.get_groups()[&group_id].clone();
         let task =
             run_action(Arc::clone(&self.context), Arc::clone(&self.limits), group, action, replica);

@@ -56,6 +56,7 @@ pub(super) fn start_workers(
     state_machine: impl StateMachine + Send + 'static,
 ) -> Result<Replica, ReplicaError> {
     let Attachment { threads, transport, member_nodes, protocol, event_queues, node } = attachment;
+    let weak_protocol = Arc::downgrade(&protocol);
     let Directory {
         disk,
         journaled_disk,
@@ -188,6 +189,7 @@ pub(super) fn start_workers(
         config: config.clone(),
         state_machine: context.state_machine_name,
         local_clients,
+        protocol: weak_protocol,
         role_watcher,
         _monitor: monitor,
     })

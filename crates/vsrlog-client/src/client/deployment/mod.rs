@@ -11,18 +11,20 @@ use vsrlog_catalog::{
 };
 use vsrlog_executor::state_machine::StateMachine;
 use vsrlog_format::route::{GroupRoute, NodeId};
+use vsrlog_format::types::ClusterId;
 
 pub use self::session::{CatalogSession, reject_answer};
 use super::{Client, ClientError, ClientOptions, Router};
 use crate::config::Config;
 
 const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const IMPORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The settings of a new group.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupOptions {
-    /// The number of its voters, each on another node. Default: 3.
+    /// The number of its voters, each on another node. In two zones, an odd number above 1 is rounded up. Default: 3.
     pub replica_count: usize,
 }
 
@@ -148,6 +150,56 @@ impl DeploymentClient {
         }
     }
 
+    /// Fails unless the group `name` could be imported on `node` now.
+    #[doc(hidden)]
+    pub async fn check_import(
+        &self,
+        name: &str,
+        specification: &GroupSpecification,
+        node: NodeId,
+    ) -> Result<(), ClientError> {
+        let (name, specification) = (name.to_owned(), specification.clone());
+        match self.session.read_answer(&Query::CheckImport { name, specification, node }).await? {
+            Answer::Acceptance => Ok(()),
+            answer => Err(reject_answer(&answer)),
+        }
+    }
+
+    /// Adds the group `name`, whose sole voter has its directory on `node`.
+    #[doc(hidden)]
+    pub async fn submit_import(
+        &self,
+        name: &str,
+        specification: &GroupSpecification,
+        group_id: ClusterId,
+        node: NodeId,
+    ) -> Result<(), ClientError> {
+        let (name, specification) = (name.to_owned(), specification.clone());
+        self.session
+            .submit_request(&Request::ImportGroup { name, specification, group_id, node })
+            .await
+    }
+
+    /// Waits until clients can open the group `name`. Fails unless that is `group_id`.
+    #[doc(hidden)]
+    pub async fn wait_until_open(
+        &self,
+        name: &str,
+        group_id: ClusterId,
+    ) -> Result<(), ClientError> {
+        loop {
+            match self.session.look_up_name(name).await? {
+                GroupLookup::Placed(group) if group.route.group_id == group_id => {
+                    if group.is_open() {
+                        return Ok(());
+                    }
+                }
+                _ => return Err(ClientError::UnknownGroup { name: name.to_owned() }),
+            }
+            self.get_catalog_client().await?.sleep_for(IMPORT_POLL_INTERVAL).await;
+        }
+    }
+
     /// Returns a client of the group `name`, which follows its moves and works while the catalog is unavailable.
     pub async fn open_group(&self, name: &str) -> Result<Client, ClientError> {
         self.router.open_group(name).await
@@ -161,6 +213,11 @@ impl DeploymentClient {
     /// Returns where the group `name` runs now, for [`Config::to_group_config`].
     pub async fn find_route(&self, name: &str) -> Result<GroupRoute, ClientError> {
         self.session.find_open_route(name).await
+    }
+
+    /// Returns a client of the catalog's own group, for its statuses. It needs one running replica, and no quorum.
+    pub async fn get_catalog_client(&self) -> Result<Client, ClientError> {
+        Ok(self.session.get_client().await?.get_client().clone())
     }
 
     /// Permanently deletes the group `name`. It needs an operator's certificate. The name is free at once, and each node

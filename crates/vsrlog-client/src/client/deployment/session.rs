@@ -1,7 +1,7 @@
 //! A session with the catalog, which is searched for among the nodes when it is first needed and after each timeout.
 
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use vsrlog_catalog::{Answer, Catalog, CatalogError, GroupLookup, Query, Request};
 use vsrlog_client_core::{CallError, Execution};
@@ -12,6 +12,7 @@ use crate::client::{Client, ClientError, ClientOptions, RouteFuture, RouteSource
 use crate::config::Config;
 
 const MIN_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const INITIALIZATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The calls of clients and nodes to the catalog.
 pub struct CatalogSession {
@@ -95,10 +96,19 @@ impl CatalogSession {
         Ok(self.check_result(client.get_client(), client.submit(request).await)?.value?)
     }
 
-    /// Answers `query` by a linearizable read.
+    /// Answers `query` by a linearizable read. A refusal is [`ClientError::Catalog`].
     pub async fn read_answer(&self, query: &Query) -> Result<Answer, ClientError> {
-        let client = self.get_client().await?;
-        Ok(self.check_result(client.get_client(), client.read(query).await)?.value)
+        let deadline = Instant::now() + self.options.timeout;
+        loop {
+            let client = self.get_client().await?;
+            match self.check_result(client.get_client(), client.read(query).await)?.value {
+                Answer::Refusal(CatalogError::Uninitialized) if Instant::now() < deadline => {
+                    client.get_client().sleep_for(INITIALIZATION_POLL_INTERVAL).await;
+                }
+                Answer::Refusal(error) => return Err(error.into()),
+                answer => return Ok(answer),
+            }
+        }
     }
 
     pub(super) async fn look_up_name(&self, name: &str) -> Result<GroupLookup, ClientError> {

@@ -23,7 +23,7 @@ pub(in crate::replica) struct RecoveryProgress {
     responders: ReplicaSet,
     /// The highest op that the primary had assigned when it first answered.
     pub(in crate::replica) primary_head_op: Option<OpNumber>,
-    resend_timer: ResendTimer,
+    pub(in crate::replica) resend_timer: ResendTimer,
 }
 
 impl Replica {

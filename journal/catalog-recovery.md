@@ -1,0 +1,41 @@
+# Deleting by a group's own epoch, and rebuilding the catalog
+
+## Problem
+
+[The catalog](catalog.md) was trusted. A tester rolled all of its disks back, and a node deleted the only, current copy of a group. The first fix compared generations, which a restored catalog reaches
+again. The catalog also had no backup, never grew, and refused two zones, so a deployment of one zone could not reach three. Groups of one or two replicas hung if they restarted during a move.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What permits a deletion? | Each record has the group's epoch in which its members were confirmed. The node stops the replica, reads its directory, and deletes it only if the stored epoch is not above that. A replica stores an epoch before it votes in it, and epochs do not fork with the catalog. | Detecting the rollback by the generation that nodes have seen: the catalog can pass it before those nodes report. |
+| And for an abandoned formation, which has no such epoch? | The directory's log must have no request. | Epoch 0 as the bound: a new group activates its state machine's version in epoch 1. |
+| What if the record and the membership disagree? | The primary's node records the membership. That also releases a tombstone whose node was added as a standby by a delayed step. | Waiting for an operator, as before. |
+| How is a lost catalog replaced? | A new one with a new id collects each node's `groups.json`, and serves once every node has sent it or is draining. | A backup is always outdated, which is the rollback again. Adopting every serving group that the catalog lacks would revive a deleted group from one old disk, and a `create_group` during the gap would hide the real one. Reusing the id is safe only if every old directory is gone. |
+| How do the voters' number or zones change? | One move has any number of sources and targets, and exchanges them in one epoch. | One voter at a time passes through layouts that need every voter, or a whole zone: from three in one zone to one in each of three, and from three to five. The protocol refuses those. |
+| Two zones? | An odd number of replicas is rounded up. Two and two tolerate one failure, and two and one tolerate none. | Keeping each group in one zone, where a reply would not mean two zones. |
+| How does a backup or a cluster become a group? | One node gets the directory of a sole voter, and a move adds the others. The group is closed until then. | Writing every member's directory needs a way to reach the other machines, which the protocol already is. |
+| Whom does one of at most two voters await after a restart? | Only the voters of the later of its own epoch and its record's. | Every member of the record, as before. A move's target may be empty and its source gone. The record is on the same disk, so it was no protection against a rollback of that disk. |
+| When is a move given up? | When the primary has had no link to a target for 10 s. The record keeps the failed targets, and those are tried last, the oldest failure first. | A deadline for the whole move, because a copy may take hours. |
+
+A catalog that grew from one replica has the limit of any former sole voter: if its first node returns with a disk from before the growth, and is cut off from the others for 2 s, it serves an old catalog to itself. No deletion follows from that.
+
+## The time of a creation
+
+These are single runs of a development build on a saturated machine, with six creations in turn on three nodes.
+
+| Change | One group of three (s) | One of one (s) | 64 at once (s) |
+|---|---|---|---|
+| Before | 2.1 to 2.4 | over 2 | 4.9 |
+| The boot that formats a directory trusts it, which skips the wait for unknown peers | 2.1 to 2.7 | 1.7 | 5.5 |
+| The node makes a forming replica send heartbeats at each poll, and the preferred primary proposes the first view once all voters can lead | 0.57 to 0.69 | 0.16 | 1.8 |
+| It also repeats its recovery probes then | 0.21 to 0.35 | 0.17 | 1.3 |
+
+The time was three waits that derive from a node's slow timers: two rounds of heartbeats (0.6 s), the election's turn after a boot (1 s), and a probe that arrived before its peer was verified (0.4 to 0.6 s).
+The first primary is now the preferred one, which also saves a handover. Shortening the turn for every cluster was not needed.
+
+## What was wrong at first
+
+- The catalog grew onto the only spare node just before another was known to be dead, and then kept five members with a dead one. It now shrinks to three if no node can replace a dead or draining member.
+- The model of a group let a restarted replica vote at once, so the simulation could not find the hang of small groups. It now has the wait of a sole voter, and stores an epoch in each directory.
