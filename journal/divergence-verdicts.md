@@ -1,5 +1,7 @@
 # Stored verdicts on a divergence
 
+[Result digests](result-digests.md) have replaced this design.
+
 ## Problem
 
 Replicas compared their results, but kept the conclusion in memory and refused nothing without a majority. Three reproductions on real

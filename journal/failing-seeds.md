@@ -106,3 +106,12 @@ The other seeds with admitted bytes are attributed to it by their message alone.
 | 108749 | `overload: 523216 bytes are admitted, over 517675` |
 | 142999 | `overload: 796600 bytes are admitted, over 789087` |
 | 169899 | `overload: 577248 bytes are admitted, over 560517` |
+
+## With digests in the log
+
+[Result digests](result-digests.md) replaced the replay check, and with it the waits of seeds 3539, 4798, 8020730, 9017137, 10000, 13276, 20913 and 22984. The scripts of 8020730 and
+9017137 pass, and the driver no longer excuses a changed executable that waits. Every schedule has changed, so the other seeds could not be repeated.
+
+| Seed, at the first commit with digests | Final state, whose cause was not traced |
+|---|---|
+| 5129 | A sole voter lacks a block of its history, and two members are down. A standby that has reset its log cannot finish its transfer, although the driver expects progress. |

@@ -1,5 +1,7 @@
 # Checking a replay
 
+[Result digests](result-digests.md) have replaced this design.
+
 ## The problem
 
 A restart applies the requests after the checkpoint again. With other logic, that rewrote a balance of 100 to 93 on every replica

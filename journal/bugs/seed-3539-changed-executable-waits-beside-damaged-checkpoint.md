@@ -1,6 +1,6 @@
 # Seed 3539: a changed executable waits instead of stopping beside a later, damaged checkpoint
 
-This bug is open.
+[Result digests](../result-digests.md) have replaced the mechanism. The rest of this note describes the earlier one.
 
 - **Found by:** The simulator, with `accept_waiting_executable` limited to groups with an absent member.
 - **Symptom:** Two voters and two standbys all run. One voter has a checkpoint at op 44 with a damaged chunk. The others have one at op 23, and check their replay without end. None answers or stops.

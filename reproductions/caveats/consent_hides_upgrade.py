@@ -1,4 +1,4 @@
-"""With accepted_executable_op in the configuration, a second start after an upgrade never answers.
+"""With the removed key accepted_executable_op in the configuration, a second start after an upgrade never answers.
 
 As new_field_with_lagging_replica_hangs.py, where replica 0 answers after 10 s and replica 1 stays unready. The operator
 then sets the consent and restarts both. CONTROL=1 restarts them without the consent. Needs added_fields.rs.

@@ -1,4 +1,4 @@
-"""After a crash in a rolling upgrade, the previous executable must start if a ready voter has executed every request with it.
+"""After a crash in a rolling upgrade, the cluster must answer again without an operator's consent.
 
 Both builds have the same logic. Replica 0 is upgraded, replica 1 restarts with the previous build and is ready, and
 replica 2 is still checking its replay with the new build when all crash. CONTROL=1 starts replica 2 with the previous
@@ -43,8 +43,10 @@ def check_undone_upgrade():
     cluster.stop_replicas(range(3))
     cluster.set_disk_fault(range(3), "")
     refusals = []
-    for name, build in [("previous", previous_build), ("new", new_build)]:
-        start_build(range(3), build)
+    # Both builds have served the last request, so each must confirm the state.
+    for name, first_build in [("previous", previous_build), ("mixed", new_build)]:
+        start_build([0], first_build)
+        start_build([1, 2], previous_build)
         if cluster.read_from(1, VSRLOG_TIMEOUT_MS="10000") == "200":
             return f"the {name} build answers 200"
         stopped = [replica for replica in range(3) if not cluster.is_running(replica)]
@@ -55,4 +57,4 @@ def check_undone_upgrade():
     raise ProductFault(", and ".join(refusals))
 
 
-run_test(check_undone_upgrade, "the balance 200 without accepted_executable_op")
+run_test(check_undone_upgrade, "the balance 200 without keep-state")

@@ -49,8 +49,6 @@ def check_balance():
         return "the command refuses"
     created.start_replicas([0])
     wait_until(lambda: not created.is_running(0) or created.get_status().get("is_serving"), 30)
-    if "accepted_executable_op" in created.read_log(0):
-        return "the new cluster asks for consent"
     balance = created.read_from(0, VSRLOG_TIMEOUT_MS="30000")
     if balance != "100":
         raise ProductFault(f"the new cluster answers {balance}")

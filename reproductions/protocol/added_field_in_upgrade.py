@@ -12,6 +12,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -143,14 +144,21 @@ def check_rolling_upgrade(release: str, stop_signal: signal.Signals, upgrade: Up
 
 
 def check_upgrade_after_kill(release: str, upgrade: Upgrade) -> None:
-    # 400 jobs take at least 2 s, in which each replica stores a checksum of its replies.
     wait_until(lambda: upgrade.record_path.read_text().count("\n") > 400, 60, "no load")
     upgrade.cluster.stop_replicas(REPLICAS)
-    # This consent to the other executable leaves the comparison of the replies on.
-    with open(upgrade.cluster.config_path, "a") as config_file:
-        config_file.write("\n[protocol]\naccepted_executable_op = 1000000000\n")
     for replica in REPLICAS:
         upgrade.start_release(replica, release)
+
+    def list_wait_kinds() -> list:
+        reasons = [(status or {}).get("wait_reason") for status in upgrade.cluster.list_statuses()]
+        return [(reason or {}).get("kind") for reason in reasons]
+
+    # `keep-state` would also accept other replies, which the replicas report as another reason.
+    if wait_until(lambda: list_wait_kinds() == ["replay_check"] * len(REPLICAS), 10):
+        time.sleep(2)
+        if "outvoted" in list_wait_kinds():
+            raise ProductFault("the replay gives other replies")
+        upgrade.cluster.run_command("keep-state", "--replica", 0, check=False)
     upgrade.check_ready()
     upgrade.check_record()
 

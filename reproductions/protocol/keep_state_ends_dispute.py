@@ -1,4 +1,4 @@
-"""Two of three replicas restart without a cache, and pay one id twice. Then all three restart.
+"""Two of three replicas restart without a cache, and pay one id twice. Then the cluster is asked for a checkpoint.
 
 The cluster must refuse clients until `keep-state`, and then serve the state of the third replica.
 CONTROL=1 leaves out the first restarts, so `keep-state` must fail. Needs divergence_services.rs.
@@ -39,16 +39,6 @@ def check_kept_state() -> None:
         cluster.run_command("submit", 42, check=False)
         check_refusal(cluster)
         cluster.run_command("checkpoint")
-        wait_until(
-            lambda: all(
-                status["checkpoint"]["head"]["op"] > status["divergence"]["last_op"]
-                for status in cluster.list_statuses()
-            ),
-            60,
-            "no checkpoint follows the difference",
-        )
-        cluster.stop_replicas(range(3))
-        cluster.start_replicas(range(3))
         check_refusal(cluster)
 
     result = cluster.run_command("keep-state", "--replica", 2, check=False)

@@ -12,20 +12,14 @@ def try_deposit(cluster, account_id):
     return cluster.run_command("submit", request, "--timeout-ms", 5000, check=False).returncode == 0
 
 
-def accept_replay(cluster):
-    """Let another executable replay the log, which all builds here do with the same results."""
-    path = cluster.directory / "cluster.toml"
-    text, section = path.read_text(), "\n[protocol]\naccepted_executable_op = 1000\n"
-    path.write_text(
-        text.replace("\n[protocol]\n", section) if "\n[protocol]\n" in text else text + section
-    )
-
-
 def try_build(cluster, **environment):
     """Return whether the build serves deposits to account 1, which the original build created, and to account 2."""
     cluster.stop_all(signal.SIGKILL)
     cluster.install_build(**environment)
     cluster.start_all()
+    if not cluster.wait_until_ready(6, check=False):
+        # Another executable has served the replayed requests, with the same results.
+        cluster.run_command("keep-state", "--replica", 0, check=False)
     is_serving = cluster.wait_until_ready(6, check=False) and all(
         try_deposit(cluster, account_id) for account_id in (1, 2)
     )
@@ -51,7 +45,6 @@ def reproduce(is_control):
             time.sleep(3)
             print("second deposit to account 2:", try_deposit(cluster, 2))
             print("deposit to the old account 1:", try_deposit(cluster, 1))
-        accept_replay(cluster)
         if try_build(cluster):
             return None
         try_build(cluster, ACCOUNT_TYPE=account_type)

@@ -114,10 +114,10 @@ pub mod status {
         CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, LibraryVersions, LinkStatus,
         ReplicaStatus, TransferProgress, WaitReason,
     };
+    pub use vsrlog_format::digest::Divergence;
     pub use vsrlog_format::memory::MemoryStatus;
     pub use vsrlog_format::message::{RecoveryState as Standing, Role, ViewChangeReason};
     pub use vsrlog_format::types::{BootId, Checksum, Epoch, View};
-    pub use vsrlog_format::verdict::Divergence;
     pub use vsrlog_transport::TransportStatistics;
 }
 

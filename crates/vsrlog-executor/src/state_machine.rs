@@ -285,9 +285,9 @@ pub trait StateMachine {
 
     /// Returns whether every build gives the same results for the same log, as the library's plain log does.
     ///
-    /// By default a replica compares its replay with the earlier results, and takes checkpoints at a shutdown
+    /// By default a replica compares its results with digests in the log, and takes checkpoints at a shutdown
     /// and when it is idle. Returning true saves that work, and suits a wrapper of the plain log that changes
-    /// no result. An application whose code can change must keep the default (`journal/replay-check.md`).
+    /// no result. An application whose code can change must keep the default (`journal/result-digests.md`).
     fn has_fixed_logic() -> bool
     where
         Self: Sized,
@@ -298,9 +298,9 @@ pub trait StateMachine {
     /// Returns whether tests establish that every release gives the earlier results for the requests in a log, and that
     /// `restore` rebuilds the whole state.
     ///
-    /// By default, a changed executable needs the operator's consent for a replay that nothing confirms, and a restored
-    /// replica answers only what a longer-running peer confirms. Returning true turns both off, so a mistake of either
-    /// kind can reach clients (`journal/replay-check.md`).
+    /// By default, a reply waits for a second commit, of the digest that a quorum has computed for it, and a changed
+    /// executable needs a certified checkpoint to end its replay. Returning true turns both off, so a mistake of either
+    /// kind can reach clients before a digest shows it (`journal/result-digests.md`).
     fn has_verified_logic() -> bool
     where
         Self: Sized,

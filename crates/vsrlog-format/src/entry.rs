@@ -10,6 +10,7 @@ use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
+use crate::digest::ResultDigest;
 use crate::format::ViewParameters;
 use crate::message::DecodeError;
 use crate::quorum::Membership;
@@ -90,6 +91,8 @@ pub enum EntryKind {
     Timer = 11,
     /// Advances log time while a deadline is pending and no request arrives. It has no body.
     TimeMark = 12,
+    /// Certifies a result of an earlier op. The body is a [`ResultDigest`].
+    Digest = 13,
 }
 
 impl EntryKind {
@@ -309,6 +312,13 @@ impl Entry {
         }
     }
 
+    /// Returns the result that this entry certifies, if it is a valid `Digest` entry.
+    pub fn find_digest(&self) -> Option<ResultDigest> {
+        (self.header.kind == EntryKind::Digest)
+            .then(|| ResultDigest::try_read_from_bytes(&self.body).ok())?
+            .filter(|digest| digest.op_distance > 0)
+    }
+
     /// Returns the body as the entry's kind defines it.
     #[doc(hidden)]
     pub fn decode_body(&self) -> Result<EntryBody<'_>, DecodeError> {
@@ -338,6 +348,7 @@ impl Entry {
             EntryKind::TimeStep => {
                 (body.len() == size_of::<Timestamp>()).then_some(EntryBody::Marker)
             }
+            EntryKind::Digest => self.find_digest().map(|_| EntryBody::Marker),
             EntryKind::Timer => body.is_empty().then_some(EntryBody::Timer),
             EntryKind::Checkpoint | EntryKind::EpochStart | EntryKind::TimeMark => {
                 body.is_empty().then_some(EntryBody::Marker)
@@ -459,19 +470,27 @@ impl EntryRange {
         self.iter().map(Entry::get_encoded_size).sum()
     }
 
-    /// Returns the same content as a chain that follows `parent`, with converted session ids.
+    /// Returns the same content as a chain that follows `parent`, with converted session ids. `convert_body` may return
+    /// another body of the same size.
     pub fn renumber_after(
         &self,
         mut parent: LogHead,
         convert_session: impl Fn(SessionId) -> SessionId,
+        convert_body: impl Fn(&Entry) -> Option<Body>,
     ) -> Self {
-        let entries = self.iter().map(|Entry { header, body }| {
+        let entries = self.iter().map(|entry| {
+            let header = &entry.header;
+            let Body { bytes: body, checksum: body_checksum } =
+                convert_body(entry).unwrap_or_else(|| Body {
+                    bytes: entry.body.clone(),
+                    checksum: header.body_checksum,
+                });
             let (op, parent_checksum) = (parent.op + 1, parent.checksum);
             let session = convert_session(header.session);
-            let mut header = EntryHeader { op, parent_checksum, session, ..*header };
+            let mut header = EntryHeader { op, parent_checksum, body_checksum, session, ..*header };
             header.checksum = header.compute_checksum();
             parent = header.to_head();
-            Entry { header, body: body.clone() }
+            Entry { header, body }
         });
         Self { indexes: 0..self.len(), entries: entries.collect() }
     }

@@ -40,8 +40,7 @@ pub struct ViewParameters {
     /// The timeline that the entry begins, from [`SEVENTH_FORMAT`] on.
     #[serde(skip_serializing_if = "TimelineId::is_none")]
     pub timeline: TimelineId,
-    /// Whether replicas compare only later replies. It is set in the first view after the primary's start,
-    /// because a new binary may encode the replies that it replays differently than the previous one did.
+    /// Whether the entry resets the checksum of the replies. Only formats before [`SEVENTH_FORMAT`] set it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub resets_reply_checksum: bool,
 }

@@ -7,11 +7,13 @@
 compile_error!("the wire and disk formats are the little-endian memory layouts of their types");
 
 pub mod chunk;
+pub mod digest;
 pub mod entry;
 pub mod execution;
 pub mod format;
 pub mod history;
 pub mod history_summary;
+pub mod legacy_results;
 pub mod load;
 pub mod membership_encoding;
 pub mod memory;
@@ -28,4 +30,3 @@ pub mod stage_records;
 pub mod storage;
 pub mod timeline;
 pub mod types;
-pub mod verdict;

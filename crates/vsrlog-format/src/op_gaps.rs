@@ -135,6 +135,7 @@ impl OpGaps {
         entries.renumber_after(
             LogHead { checksum, op: first_op - 1, ..LogHead::default() },
             |session_id| session_id,
+            |_| None,
         )
     }
 

@@ -199,7 +199,7 @@ pub enum OperatorError {
     OperatorClockDiffers { offset_ms: i64 },
     #[error("replica {replica} knows of no divergence, so there is no state to discard")]
     NoDivergence { replica: ReplicaId },
-    #[error("a majority has outvoted replica {replica}, so its state cannot be kept")]
+    #[error("a quorum has other results than replica {replica}, so its state cannot be kept")]
     OutvotedState { replica: ReplicaId },
     #[error("replica {replica} has no complete checkpoint of its state at op {min_op} or later")]
     CheckpointRequired { replica: ReplicaId, min_op: OpNumber },

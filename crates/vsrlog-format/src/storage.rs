@@ -6,93 +6,27 @@
 
 use std::ops::RangeInclusive;
 
-use serde::{Deserialize, Serialize};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
-
 use crate::chunk::CheckpointDescriptor;
+use crate::digest::ResultRecord;
 use crate::entry::{EntryRange, LogHead};
 use crate::history::ViewHistory;
+use crate::legacy_results::StoredReplyMark;
 use crate::message::BootRecord;
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::restart_record::DiskEvidence;
 use crate::types::{BootId, OpNumber, View};
-use crate::verdict::VerdictRecord;
-
-/// A checksum of the replies up to an op, which a replay of the log must reach again.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
-)]
-#[repr(C)]
-#[derive(Serialize, Deserialize)]
-pub struct StoredReplyMark {
-    /// The last op that it covers, or zero.
-    pub op: OpNumber,
-    /// The checksum.
-    pub checksum: u64,
-    /// The start of the manifest's hash in the saved checkpoint. The mark is valid only with that checkpoint.
-    pub manifest_hash: u64,
-}
-
-impl StoredReplyMark {
-    /// Returns whether a replay from `checkpoint` must reach this checksum.
-    pub fn continues_checkpoint(&self, checkpoint: &CheckpointDescriptor) -> bool {
-        self.manifest_hash == checkpoint.manifest.get_hash_prefix() && self.op > checkpoint.head.op
-    }
-}
-
-/// The executable whose results the clients have got.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ExecutableRecord {
-    /// The checksum of the executable, or zero if none is recorded.
-    pub id: u64,
-    /// It has executed the ops after this one. In an [erased](Self::ERASED) record, it is one more than the low 32 bits
-    /// of the executable that the other voters record.
-    pub start_op: OpNumber,
-    /// The last op that a new cluster replays from its predecessor and that only this executable may replay without
-    /// the operator's consent. Zero once that replay has finished.
-    pub restored_op: OpNumber,
-}
-
-impl ExecutableRecord {
-    /// The id for ops of which no single executable is recorded to have executed all.
-    pub const UNKNOWN_ID: u64 = u64::MAX;
-
-    /// The record of a directory that has lost its data, until a replay has finished on it. The default record is
-    /// that of a new cluster, or of a release before 0.2.0.
-    pub const ERASED: Self = Self { id: 0, start_op: OpNumber(1), restored_op: OpNumber(0) };
-
-    /// Returns the record of an erased directory whose peers record the executable with `low_bits`.
-    pub fn create_erased(low_bits: u32) -> Self {
-        Self { start_op: Self::ERASED.start_op + u64::from(low_bits), ..Self::ERASED }
-    }
-
-    /// Returns whether this is [`Self::ERASED`], with or without the executable that the peers record.
-    pub fn is_erased(self) -> bool {
-        self.id == 0 && self.start_op >= Self::ERASED.start_op
-    }
-
-    /// Returns the low bits of `id`, or for an erased directory those that its peers record. Zero is unknown.
-    pub fn get_low_bits(self) -> u32 {
-        let id = if self.is_erased() { self.start_op.0 - Self::ERASED.start_op.0 } else { self.id };
-        id as u32
-    }
-}
 
 /// The protocol state that is stored outside the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DurableState {
     /// The highest view that the replica has entered.
     pub view: View,
-    /// A recent checksum of the replies.
+    /// The last checksum of the replies that an earlier release has stored.
     pub reply_mark: StoredReplyMark,
-    /// The last executable that finished its replay.
-    pub executable: ExecutableRecord,
     /// Whether the replica has lost synced data and not yet recovered. It then never votes.
     pub is_empty: bool,
-    /// An op up to which the state on this disk agreed with that of its peers, or was copied from them.
-    pub shared_op: OpNumber,
-    /// Whether the state on this disk differs from that of its peers.
-    pub verdict: VerdictRecord,
+    /// Whether the checkpoint is certified.
+    pub results: ResultRecord,
     /// The boot that wrote this state, or zero.
     pub record_id: BootId,
     /// The latest known admission of each replica.
@@ -130,19 +64,6 @@ impl StoredState {
     pub fn is_consistent(&self) -> bool {
         (self.trimmed_op.max(self.checkpoint.head.op)..=self.head.op).contains(&self.commit)
             && self.head.view <= self.durable_state.view
-    }
-
-    /// Returns the record of the executable that a boot from this state continues.
-    pub fn get_executable(&self) -> ExecutableRecord {
-        let DurableState { executable, is_empty, .. } = self.durable_state;
-        let is_unmarked = is_empty && executable.id == 0 && !executable.is_erased();
-        if is_unmarked { ExecutableRecord::ERASED } else { executable }
-    }
-
-    /// Returns the last op that the log had while most voters ran the recorded executable, or zero. A boot stores it
-    /// before its log grows, because other executables may have executed the entries that it fetches.
-    pub fn get_majority_op(&self) -> OpNumber {
-        self.durable_state.verdict.get_majority_op().min(self.head.op)
     }
 }
 

@@ -104,6 +104,8 @@ pub(crate) struct HashChain {
     /// Nonzero once the state is wrong.
     error: u64,
     has_restored: bool,
+    /// The first request since the last restore whose reply was wrong.
+    pub(crate) first_wrong_op: Option<OpNumber>,
     /// The change of this binary, and the last op that it affects.
     pub(crate) changed_logic: Option<(ChangedLogic, OpNumber)>,
     /// Whether that change has affected the state.
@@ -273,6 +275,7 @@ impl StateMachine for HashChain {
                 ChangedLogic::OneReply(op) => self.error = u64::from(op == context.op),
             }
         }
+        self.first_wrong_op = self.first_wrong_op.or(self.is_divergent().then_some(context.op));
         if let Some(instance) = &mut self.instance {
             instance.apply_call(context, get_call(request), self.instance_value.take());
         }
@@ -355,7 +358,7 @@ impl StateMachine for HashChain {
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
         // A failed restore may leave any state behind, so this one leaves a wrong one.
         (self.state, self.changes, self.captured_changes) = Default::default();
-        self.is_rewritten = false;
+        (self.is_rewritten, self.first_wrong_op) = (false, None);
         let [version, digest, error, deleted_count] = checkpoint.read_value()?;
         self.history = self.history.map(|options| HistoryOptions { deleted_count, ..options });
         (self.stored_deleted_count, self.captured_deleted_count) = (deleted_count, deleted_count);

@@ -1,7 +1,7 @@
 //! Scripts that exercise the simulator's interface for checkpoints, and show how to write one.
 
 use vsrlog_core::{FatalError, TraceEvent, WaitReason};
-use vsrlog_format::verdict::Divergence;
+use vsrlog_format::digest::Divergence;
 use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, Nondeterminism, Stage};
 use vsrlog_storage::SUPERBLOCK_FILE_NAMES;
 
@@ -65,8 +65,14 @@ fn damaged_chunks_are_repaired_from_peers() {
 
 #[test]
 fn outvoted_replica_stops() {
-    for kind in [Nondeterminism::Replies, Nondeterminism::Snapshots] {
-        let mut cluster = start_three_replicas();
+    for (kind, checks_replay) in [
+        (Nondeterminism::Replies, true),
+        (Nondeterminism::Snapshots, true),
+        (Nondeterminism::Snapshots, false),
+    ] {
+        let mut options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+        options.protocol.checks_replay = checks_replay;
+        let mut cluster = Cluster::start(options.with_checkpoints());
         let client = cluster.add_client();
         cluster.set_nondeterminism(B, Some(kind));
 
@@ -141,9 +147,7 @@ fn quorum_waits_for_a_chunk_whose_only_intact_copy_is_on_a_stopped_replica() {
     cluster.wait_for_reply(blocked_call.unwrap());
 }
 
-/// Seed 8020730 of release 0.2.0. The replay of C would recompute the chunks, but C fetches a checkpoint instead.
 #[test]
-#[should_panic(expected = "no replica recomputes a chunk from its whole log")]
 fn chunk_without_an_intact_copy_is_recomputed_from_a_whole_log() {
     let mut options =
         ClusterOptions { zones: vec![0, 1, 2], ..Default::default() }.with_checkpoints();
@@ -154,7 +158,7 @@ fn chunk_without_an_intact_copy_is_recomputed_from_a_whole_log() {
         (0..8).for_each(|_| _ = cluster.commit_checkpoint(client, &[A, B, C]));
         cluster.list_checkpoint_chunks(&cluster.get_status(A).checkpoint)
     });
-    // A restarted peer has no digests with which C could confirm the earlier checkpoints of its replay.
+    // Only the log then has the digests of the earlier checkpoints.
     [A, B].into_iter().for_each(|replica| cluster.restart_replica(replica));
     cluster.wait_for_convergence();
     for id in chunks.into_iter().filter(|id| old_chunks.contains(id)) {

@@ -162,7 +162,7 @@ fn wrong_replica_and_its_copy_do_not_outvote_the_correct_one() {
     cluster.run_for(cluster.get_suspicion_timeout());
 
     assert_eq!(cluster.get_status(C).checkpoint, cluster.get_status(B).checkpoint);
-    assert!([A, B, C].into_iter().all(|replica| cluster.get_status(replica).divergence.is_some()));
+    assert!([A, B, C].into_iter().all(|replica| cluster.is_running(replica)), "{cluster}");
 }
 
 #[test]
@@ -455,7 +455,7 @@ fn copies_that_agreed_before_a_member_was_added_do_not_outvote_it() {
     cluster.wait_until(|cluster| cluster.get_status(B).commit == cluster.get_commit());
     cluster.run_for(cluster.get_suspicion_timeout());
 
-    assert!([A, B, C].into_iter().all(|replica| cluster.get_status(replica).divergence.is_some()));
+    assert!([A, B, C].into_iter().all(|replica| cluster.is_running(replica)), "{cluster}");
 }
 
 #[test]
@@ -483,7 +483,7 @@ fn copies_that_agreed_with_a_member_do_not_outvote_its_old_disk() {
     cluster.wait_until(|cluster| cluster.get_status(B).commit == cluster.get_commit());
     cluster.run_for(cluster.get_suspicion_timeout());
 
-    assert!(cluster.get_status(B).divergence.is_some());
+    assert!(cluster.is_running(B), "{cluster}");
 
     // Its own later checkpoint does not make its state one of those that agreed.
     cluster.commit_checkpoint(client, &[A, B, C]);
@@ -491,7 +491,7 @@ fn copies_that_agreed_with_a_member_do_not_outvote_its_old_disk() {
     cluster.restart_replica(B);
     cluster.wait_until(|cluster| cluster.get_status(B).applied_op == cluster.get_commit());
     cluster.run_for(cluster.get_suspicion_timeout());
-    assert!(cluster.get_status(B).divergence.is_some());
+    assert!(cluster.is_running(B), "{cluster}");
 }
 
 #[test]

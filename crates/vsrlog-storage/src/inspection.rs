@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, ChunkStore};
 use vsrlog_checkpoint::history_store::SegmentFiles;
-use vsrlog_format::storage::{ExecutableRecord, StoredReplyMark};
+use vsrlog_format::digest::ResultRecord;
+use vsrlog_format::legacy_results::StoredReplyMark;
 use vsrlog_format::types::StateMachineName;
-use vsrlog_format::verdict::VerdictRecord;
 
 use crate::chunks::DiskChunkStore;
 use crate::disk::Disk;
@@ -36,12 +36,10 @@ pub struct DirectoryMetadata {
     pub state_machine: StateMachineName,
     /// The latest checkpoint, which is at op 0 if there is none.
     pub checkpoint: CheckpointDescriptor,
-    /// Whether the replica's state differs from that of its peers.
-    pub verdict: VerdictRecord,
-    /// A recent checksum of the replica's replies.
+    /// Whether that checkpoint is certified.
+    pub results: ResultRecord,
+    /// The last checksum of the replies that an earlier release has stored.
     pub reply_mark: StoredReplyMark,
-    /// The last executable that finished its replay.
-    pub executable: ExecutableRecord,
     /// The chunks, for reading.
     pub chunks: Arc<dyn ChunkStore>,
     /// The segments of the history, for reading.
@@ -86,17 +84,13 @@ impl DirectoryMetadata {
         let (files, superblock) = read_superblock(&*disk)?;
         let (chunks, has_all_index_copies) = DiskChunkStore::open_read_only(Arc::clone(&disk))?;
         Ok(Self {
-            verdict: superblock
+            results: superblock
                 .as_ref()
-                .map(|superblock| superblock.state.verdict)
+                .map(|superblock| superblock.state.results)
                 .unwrap_or_default(),
             reply_mark: superblock
                 .as_ref()
                 .map(|superblock| superblock.state.reply_mark)
-                .unwrap_or_default(),
-            executable: superblock
-                .as_ref()
-                .map(|superblock| superblock.state.executable)
                 .unwrap_or_default(),
             checkpoint: superblock
                 .as_ref()

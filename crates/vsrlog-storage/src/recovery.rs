@@ -166,7 +166,7 @@ fn recover_intact_prefix(
     };
     check_readable(log.unreadable_blocks.front().copied())?;
     log.generation += LOST_GENERATION_MARGIN;
-    let state = DurableState { is_empty: true, shared_op: Default::default(), ..state };
+    let state = DurableState { is_empty: true, ..state };
     let (history, start) = (ViewHistory::default(), LogStart::default());
     let mut recovered = finish_recovery(log, state, salt, 0, history, start);
 

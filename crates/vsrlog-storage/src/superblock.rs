@@ -5,16 +5,17 @@
 //! leaves one file intact, and a completed update survives the loss of any three copies. The valid
 //! copy with the highest sequence number is current.
 
+use vsrlog_format::digest::ResultRecord;
 use vsrlog_format::entry::LogHead;
 use vsrlog_format::history::{ViewHistory, ViewRun};
+use vsrlog_format::legacy_results::{StoredReplyMark, decode_result_record};
 use vsrlog_format::message::BootRecord;
 use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_format::restart_record::DiskEvidence;
-use vsrlog_format::storage::{DurableState, ExecutableRecord, StoredReplyMark};
+use vsrlog_format::storage::DurableState;
 use vsrlog_format::types::{
     BootId, Checksum, ClusterId, OpNumber, ReplicaId, StateMachineName, View,
 };
-use vsrlog_format::verdict::VerdictRecord;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use crate::disk::{
@@ -31,6 +32,7 @@ use crate::segment::Position;
 pub const FORMAT_VERSION: u32 = 5;
 
 const FIRST_VERSION_WITH_SYNC_MARKERS: u32 = 3;
+const FIRST_VERSION_WITH_DIGESTS: u32 = 5;
 
 /// The files that hold the superblock's copies.
 pub const SUPERBLOCK_FILE_NAMES: [&str; 2] = ["superblock-a", "superblock-b"];
@@ -72,17 +74,16 @@ struct Header {
     start: LogStart,
     /// Empty in version 1.
     state_machine: StateMachineName,
-    shared_op: OpNumber,
+    /// Written as zero, and ignored.
+    unused_op: OpNumber,
     record_id: BootId,
     boot_record_count: u32,
     /// Written as zero. Release 0.2.0 stored a hash of the file's identity, and earlier ones arbitrary values.
     unused: u32,
     /// Zero before version 4.
     shutdown_marker: DiskEvidence,
-    executable_id: u64,
-    verdict: VerdictRecord,
-    executable_start_op: OpNumber,
-    restored_op: OpNumber,
+    /// The encoded [`ResultRecord`].
+    results: [u64; 8],
     reply_mark: StoredReplyMark,
 }
 
@@ -163,15 +164,11 @@ impl Superblock {
             replica: identity.replica,
             is_empty: state.is_empty.into(),
             start: sync_point.start,
-            shared_op: state.shared_op,
-            verdict: state.verdict,
+            results: state.results.encode(),
             record_id: state.record_id,
             boot_record_count: boot_records.len() as u32,
             state_machine: *state_machine,
             reply_mark: state.reply_mark,
-            executable_id: state.executable.id,
-            executable_start_op: state.executable.start_op,
-            restored_op: state.executable.restored_op,
             shutdown_marker: state.shutdown_marker,
             ..Header::new_zeroed()
         };
@@ -227,15 +224,12 @@ impl Superblock {
             state_machine: header.state_machine,
             state: DurableState {
                 reply_mark: header.reply_mark,
-                executable: ExecutableRecord {
-                    id: header.executable_id,
-                    start_op: header.executable_start_op,
-                    restored_op: header.restored_op,
-                },
                 view,
                 is_empty: header.is_empty != 0,
-                shared_op: header.shared_op,
-                verdict: header.verdict,
+                results: match header.format_version {
+                    FIRST_VERSION_WITH_DIGESTS.. => ResultRecord::decode(header.results),
+                    _ => decode_result_record(header.results, &start.checkpoint),
+                },
                 record_id: header.record_id,
                 boot_records,
                 shutdown_marker: header.shutdown_marker,

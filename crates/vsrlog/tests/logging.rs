@@ -53,10 +53,12 @@ async fn events_are_logged_and_repeated_ones_are_limited() {
     cluster.get_config_mut().storage.log_retention_mib = 0;
     cluster.start_stopped_replicas_with(|id| LocalValue(id.0)).unwrap();
     let client = cluster.connect_client().await.unwrap();
-    client.submit("").await.unwrap();
+    // The reply waits for the kept state.
+    let call = client.submit("");
     let count_errors = || count_lines(&["ERROR", "is not deterministic: replies", "replica=0"]);
     wait_until("the divergence is logged", || count_errors() > 0).await;
     cluster.connect_operator().await.unwrap().keep_state(ReplicaId(2)).await.unwrap();
+    call.await.unwrap();
     wait_until("its end is logged", || count_lines(&["results agree again", "replica=0"]) > 0)
         .await;
 

@@ -1,7 +1,6 @@
 //! The plain logs and typed services of earlier releases open whole. A failure means that existing data would no
 //! longer open, or would change its meaning.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -14,7 +13,6 @@ use vsrlog::{
     TypedStateMachine, Wait,
 };
 use vsrlog_harness::launcher::ReplicaProcesses;
-use vsrlog_storage::{DirectoryMetadata, FileDisk};
 
 use crate::fixture::{
     TIMEOUT, TestCluster, compute_checksums, create_command, expect_error, expect_success,
@@ -201,22 +199,9 @@ impl TypedStateMachine for Totals {
     }
 }
 
-/// Lets this build replay the requests that another executable is recorded to have executed.
-fn accept_executable(config: &mut Config) {
-    config.protocol.accepted_executable_op = i64::MAX.cast_unsigned();
-}
-
-/// Returns the clusters of an application's `workload`. Those that were killed and record their executable have the
-/// consent to this one.
+/// Returns the killed and the stopped clusters of an application's `workload`.
 fn extract_service_releases(workload: &str) -> impl Iterator<Item = TestCluster> {
-    let killed_clusters = extract_releases(workload, Layout::Killed).map(|mut cluster| {
-        let disk = FileDisk::open_unlocked(&cluster.config.replicas[0].data_directory).unwrap();
-        if DirectoryMetadata::read_from(Arc::new(disk)).unwrap().executable.id != 0 {
-            cluster.edit_config(accept_executable);
-        }
-        cluster
-    });
-    killed_clusters.chain(extract_releases(workload, Layout::Stopped))
+    extract_releases(workload, Layout::Killed).chain(extract_releases(workload, Layout::Stopped))
 }
 
 #[test]
@@ -262,8 +247,7 @@ fn embedded_store_opens_with_its_backup() {
         let repository = Repository::open(cluster.get_directory().join("backup")).unwrap();
         let locations = [ReplicaLocation::new(find_free_address().unwrap(), 0)];
         let directory = cluster.get_directory().join("restored");
-        let (mut config, _) = restore_backup(&repository, None, directory, &locations).unwrap();
-        accept_executable(&mut config);
+        let (config, _) = restore_backup(&repository, None, directory, &locations).unwrap();
         check_jobs(&config, &cluster.read_expected_output("backup-jobs.txt"));
         check_jobs(&cluster.config, &cluster.read_expected_output("jobs.txt"));
     }

@@ -5,6 +5,8 @@ use toml::de::{DeTable, DeValue};
 /// The names of each key's table and of the key.
 pub(super) const REMOVED_KEYS: &[(&str, &str)] = &[
     ("network", "udp_payload_bytes"),
+    ("protocol", "accepted_executable_op"),
+    ("protocol", "accepted_replay_op"),
     ("protocol", "batching_ops_per_s"),
     ("protocol", "checkpoint_interval_ops"),
     ("protocol", "checkpoint_lease_ms"),

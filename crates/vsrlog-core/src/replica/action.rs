@@ -6,13 +6,13 @@ use vsrlog_checkpoint::checkpoint::ChunkCommand;
 use vsrlog_checkpoint::history_store::HistoryCommand;
 use vsrlog_executor::executor::ExecutorCommand;
 use vsrlog_executor::state_machine::UnsupportedVersion;
+use vsrlog_format::digest::Divergence;
 use vsrlog_format::message::Message;
 use vsrlog_format::storage::{ReadCommand, WriteCommand};
-use vsrlog_format::types::{ConnectionId, Epoch, Instant, OpNumber, ReplicaId};
-use vsrlog_format::verdict::Divergence;
+use vsrlog_format::types::{ConnectionId, Epoch, Instant, ReplicaId};
 
 use crate::replica::liveness::view_reason::ViewChangeReport;
-use crate::replica::state::replay_check::ReplayMismatch;
+use crate::replica::state::results::ReplayMismatch;
 
 /// An effect. A message is yielded only when everything that it promises is already synced, so the
 /// caller may send it at once. Only the order among writes, among executor commands, and after
@@ -59,7 +59,7 @@ pub enum Action {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum FatalError {
-    /// The state machine is not deterministic, and a majority has other results than this replica.
+    /// The state machine is not deterministic, and the log certifies other results than this replica.
     #[error(
         "this replica disagrees with a majority: {0}. Start the majority's binary, and erase the data \
          directory only if that is refused too. In an upgrade, other logic or a value in a new field needs \
@@ -69,27 +69,6 @@ pub enum FatalError {
     /// This binary gives other results for committed requests than the one that first executed them.
     #[error(transparent)]
     ReplayMismatch(#[from] ReplayMismatch),
-    /// A changed binary would have to save a checkpoint before its replay can be compared.
-    #[error(
-        "the binary has changed, and the replay up to op {last_op} cannot be checked within the memory \
-         limit; the data directory is intact, so start the previous binary or raise the limit. \
-         protocol.accepted_executable_op = {last_op} lets this binary save its state unchecked"
-    )]
-    ReplayExceedsMemory {
-        /// The op of the stored checksum of the replies.
-        last_op: OpNumber,
-    },
-    /// A changed binary has replayed requests after a crash, and nothing can confirm its state.
-    #[error(
-        "the binary has changed, and no running replica or checkpoint can confirm its replay up to op \
-         {last_op}; the data directory is intact, so start the previous binary, shut the cluster down \
-         in order, and then upgrade. If this binary gives the same results, set \
-         protocol.accepted_executable_op = {last_op}"
-    )]
-    UncheckedReplay {
-        /// The op at which the replay ends.
-        last_op: OpNumber,
-    },
     /// A checkpoint cannot be written or read, and no peer can help.
     #[error("checkpoint failed: {0}")]
     Checkpoint(String),
@@ -355,9 +334,9 @@ define_trace_events! {
     ResumedCheckpoint,
     /// A checkpoint was written again, because its save had stalled.
     RewroteCheckpoint,
-    /// A checkpoint of a replay equalled that of a peer, or saved checkpoints cover every replayed request.
+    /// A replay ended, and certified checkpoints cover every replayed request.
     ConfirmedReplay,
-    /// The state after a replay was accepted, because no peer could supply a comparison.
+    /// A replay ended without a later checkpoint, because no other executable has answered from its requests.
     AcceptedUncomparedReplay,
     /// A replay gave other results than the earlier execution.
     RefusedReplay,
@@ -379,10 +358,12 @@ define_trace_events! {
     AbandonedHistoryFetch,
     /// A request to the archive failed.
     ArchiveFailed,
-    /// A majority had other replies or another checkpoint than this replica.
+    /// A serving replica had other results than the log certifies.
     Diverged,
-    /// The verdict on the state, or the op up to which it is shared, was saved.
-    SavedVerdict,
+    /// A `Digest` entry was appended although the replicas that would complete its quorum could not compute the result.
+    CertifiedWithoutQuorum,
+    /// A checkpoint was saved without its `Digest` entry.
+    SavedUncertifiedCheckpoint,
     /// An operator chose this replica's state.
     KeptState,
 }

@@ -259,7 +259,7 @@ impl Replica {
     }
 
     /// Returns the last request if the shutdown has ended the quorum, and its checkpoint has timed out. A changed
-    /// executable then needs the operator's consent.
+    /// executable then waits for `keep-state`.
     pub fn find_unsaved_shutdown_op(&self) -> Option<OpNumber> {
         self.state.find_unsaved_shutdown_op(&create_context!(self))
     }

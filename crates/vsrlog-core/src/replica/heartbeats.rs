@@ -2,8 +2,7 @@
 //! decides when heartbeats leave.
 
 use vsrlog_format::message::{Heartbeat, Payload, Role};
-use vsrlog_format::types::{BootId, ReplicaId, ReplicaSet, View};
-use vsrlog_format::verdict::Verdict;
+use vsrlog_format::types::{BootId, OpNumber, ReplicaId, ReplicaSet, View};
 
 use crate::replica::Replica;
 use crate::replica::action::TraceEvent;
@@ -11,12 +10,10 @@ use crate::replica::context::create_context;
 use crate::replica::liveness::heartbeat::HeartbeatRound;
 
 impl Replica {
-    /// Returns the number of other members whose last heartbeat said that a majority has outvoted their state.
+    /// Returns the number of other members whose last heartbeat said that the log certifies other results than theirs.
     pub fn count_outvoted_peers(&self) -> usize {
-        let verdicts = self.peers.iter_last_heartbeats().map(|(_, heartbeat)| heartbeat.verdict);
-        verdicts
-            .filter(|record| matches!(record.find_verdict(), Some(Verdict::Outvoted { .. })))
-            .count()
+        let heartbeats = self.peers.iter_last_heartbeats();
+        heartbeats.filter(|(_, heartbeat)| heartbeat.results.refuted_op > OpNumber(0)).count()
     }
 
     /// Takes a report that the process of `boot_id` has ended, which counts like a timeout. A wrong report costs at
@@ -88,7 +85,7 @@ impl Replica {
             role: self.consensus.get_role(),
             is_urgent: self.heartbeats.is_urgent(&create_context!(self))
                 || self.liveness.get_election().is_complaining()
-                || self.state.get_determinism().is_outvoted()
+                || self.state.get_results().is_refuted()
                 || self.consensus.find_view_start().is_none(),
             is_active: self.heartbeats.is_active(&create_context!(self)),
             is_serving: self.is_serving(),
@@ -111,8 +108,6 @@ impl Replica {
         self.heartbeats.update_urgency(&create_context!(self));
         self.state.update_peer_limits(&create_context!(self));
         let description = self.describe_self();
-        self.state.compare_results(&create_context!(self), self.id, &description);
-        self.advance_verdict();
         let HeartbeatRound { sent_at, is_for_all, idle_since } =
             self.heartbeats.begin_round(&create_context!(self), description);
         match idle_since {
@@ -142,8 +137,6 @@ impl Replica {
                     start_time: self.clock.get_start_time(),
                     steady_time,
                     round_trips: self.liveness.get_quorum_round_trips(),
-                    replay: (self.state.get_replay_check())
-                        .add_echo(description.replay, self.peers.find_heartbeat(replica)),
                     ..description
                 };
                 self.send_to_replica(replica, Payload::Heartbeat(Box::new(heartbeat)));
@@ -175,8 +168,7 @@ impl Replica {
         if heartbeat.role == Role::Primary && heartbeat.is_complaining {
             self.actions.request_heartbeat();
         }
-        self.state.compare_results(&create_context!(self), sender, heartbeat);
-        self.advance_verdict();
+        self.state.get_results_mut().record_heartbeat(sender, heartbeat);
         if let Some(silence) =
             self.liveness.take_false_suspicion(&create_context!(self), sender, heartbeat.boot_id)
             && self.peers.record_false_suspicion(self.get_now(), silence)

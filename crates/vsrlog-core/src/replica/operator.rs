@@ -44,9 +44,7 @@ impl Replica {
                 self.request_time_reset(operator_time)
             }
             Ok(OperatorCommand::TakeCheckpoint) => self.request_checkpoint(),
-            Ok(OperatorCommand::KeepState) => {
-                self.state.keep_own_state(&create_context!(self), &mut self.actions)
-            }
+            Ok(OperatorCommand::KeepState) => self.state.keep_own_state(&create_context!(self)),
             Ok(OperatorCommand::SampleStages(_)) => Err(OperatorError::InvalidEncoding),
             Err(error) => Err(error),
         };

@@ -6,12 +6,12 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 use vsrlog_checkpoint::checkpoint::CheckpointDescriptor;
 use vsrlog_checkpoint::history_store::HistoryStatus;
+use vsrlog_format::digest::Divergence;
 use vsrlog_format::entry::LogHead;
 use vsrlog_format::memory::MemoryStatus;
 use vsrlog_format::message::{RecoveryState, Role, ViewChangeReason};
 use vsrlog_format::quorum::Membership;
 use vsrlog_format::types::{BootId, OpNumber, ReplicaId, View};
-use vsrlog_format::verdict::Divergence;
 
 use crate::replica::context::create_context;
 use crate::replica::{ClockStatus, DiskStatus, Phase, Replica, TransferProgress};
@@ -69,7 +69,7 @@ pub struct ReplicaStatus {
     pub transfer_count: u64,
     /// Where the history is, if the state machine has written one.
     pub history: Option<HistoryStatus>,
-    /// Set if the replicas' results differ and no majority has decided between them.
+    /// Set if its results differ from the certified ones, or from a peer's while no majority has decided between them.
     pub divergence: Option<Divergence>,
     /// Whether it refuses reads, or requests too, because its state may be wrong.
     pub is_state_refused: bool,
@@ -248,10 +248,9 @@ pub enum WaitReason {
     )]
     Behind { synced_op: OpNumber, applied_op: OpNumber, commit: OpNumber },
     #[error(
-        "the replica answers once a checkpoint has shown that its replay of the log gave the state of \
-         its peers; if no replica is ready, start every member, with the previous binary if that has \
-         changed. If a member is lost or its disk is full, and this binary gives the same results, set \
-         protocol.accepted_executable_op to the commit number"
+        "the replica answers once a certified checkpoint has confirmed its replay of the log; if no \
+         replica is ready and the binary has changed, start the previous binary, shut the cluster down in \
+         order, and then upgrade. If this binary gives the same results, run `keep-state`"
     )]
     ReplayCheck,
     #[error("the replica was demoted for being unreachable, and has not been promoted yet")]
@@ -261,7 +260,10 @@ pub enum WaitReason {
          correct the state machine, and choose a replica with `keep-state`"
     )]
     Diverged,
-    #[error("the replica was outvoted, and must compute the majority's replies up to op {op}")]
+    #[error(
+        "the replica's results at op {op} differ from those that the log certifies, and no running \
+         replica has them: start the previous binary, or accept the new results with `keep-state`"
+    )]
     Outvoted { op: OpNumber },
     #[error("the replica waits for a peer with the state that `keep-state` chose at op {op}")]
     KeptState { op: OpNumber },
@@ -344,9 +346,9 @@ impl Replica {
             transfer: self.state.get_state_transfer().find_progress(self.get_now()),
             transfer_count: self.state.get_state_transfer().begun_count,
             history: self.state.get_history_status(&create_context!(self)),
-            divergence: self.state.get_determinism().find_divergence(),
-            is_state_refused: !self.state.get_determinism().can_serve_requests(),
-            kept_op: self.state.get_determinism().get_record().kept_op,
+            divergence: self.state.get_results().find_divergence(),
+            is_state_refused: !self.state.get_results().can_serve_requests(),
+            kept_op: self.state.get_results().get_record().kept_op,
             linked_replicas: self.peers.get_linked().iter().collect(),
             links: self.peers.list_link_statuses(),
             is_degraded: self.liveness.is_degraded(),
@@ -385,10 +387,10 @@ impl Replica {
             .then_some(WaitReason::DiskStalled)
             .or_else(|| self.find_quorum_wait())
             .or_else(|| self.find_local_wait())
-            .or_else(|| self.state.get_determinism().find_divergence_wait())
+            .or_else(|| self.state.get_results().find_divergence_wait())
             .or_else(|| {
                 // The executor then waits for the comparison of a written checkpoint.
-                let is_comparing = !self.state.get_replay_check().is_finished()
+                let is_comparing = self.state.get_results().is_replaying()
                     && self.state.get_checkpoints().find_uncompared().is_some();
                 let reason = self.find_executor_wait()?;
                 Some(if is_comparing { WaitReason::ReplayCheck } else { reason })
@@ -402,7 +404,7 @@ impl Replica {
     pub(super) fn is_serving(&self) -> bool {
         self.consensus.is_primary()
             && self.state.get_disk_space().find_space_refusal().is_none()
-            && self.state.get_determinism().can_serve_requests()
+            && self.state.get_results().can_serve_requests()
             && !self.is_confirmation_overdue()
             && !self.state.get_checkpoints().is_executor_blocked()
             && self.find_quorum_wait().is_none()
@@ -467,7 +469,7 @@ impl Replica {
                     commit: self.consensus.get_known_commit(),
                 }
             })
-        } else if !self.state.get_replay_check().is_finished() {
+        } else if self.state.get_results().is_replaying() {
             Some(WaitReason::ReplayCheck)
         } else {
             self.consensus.get_membership().is_demoted(self.id).then_some(WaitReason::Demoted)

@@ -45,33 +45,6 @@ pub struct Retry {
     pub number: RequestNumber,
 }
 
-/// The messages of one command that the executor has not sent.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct WithheldOutput {
-    /// The mark before the command, and that after each entry which it has applied.
-    pub marks: Vec<ReplyMark>,
-    /// The replies and the answers.
-    pub messages: Vec<(ConnectionId, Message)>,
-}
-
-impl WithheldOutput {
-    /// Returns the last op whose replies are included.
-    pub fn get_last_op(&self) -> OpNumber {
-        self.marks.last().expect("an output has the mark before its command").op
-    }
-
-    /// Returns the reply checksum as of `op`.
-    pub fn find_mark(&self, op: OpNumber) -> Option<ReplyMark> {
-        let index = self.marks.binary_search_by_key(&op, |mark| mark.op).ok()?;
-        Some(self.marks[index])
-    }
-
-    /// Returns the estimated size of the messages in bytes.
-    pub fn compute_size(&self) -> usize {
-        self.messages.iter().map(|(_, message)| message.estimate_size()).sum()
-    }
-}
-
 /// An instruction from the replica.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the fields are described with their variants")]
@@ -107,8 +80,9 @@ pub enum ExecutorCommand {
     FinishCheckpoint(Arc<Manifest>),
     /// Replaces the state with a checkpoint, and cancels the blocked commands.
     Restore(CheckpointDescriptor),
-    /// Selects whether messages to clients become [`ExecutorEvent::OutputWithheld`]. Overtakes blocked commands.
-    WithholdOutput(bool),
+    /// Holds what clients would learn from a state whose last request, or restored checkpoint, is at `first_op` or later,
+    /// and releases the rest. Nothing is held before the first such command. Overtakes blocked commands.
+    HoldOutput { first_op: OpNumber },
     /// Retries the blocked command.
     Resume,
     /// Shows that the executor's thread is not stuck. Overtakes blocked commands.
@@ -119,10 +93,9 @@ pub enum ExecutorCommand {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the fields are described with their variants")]
 pub enum ExecutorEvent {
-    /// Every entry up to `latest.op` is applied. `periodic` is the last of the marks that all
-    /// replicas take at the same ops.
-    Applied { latest: ReplyMark, periodic: ReplyMark },
-    /// The `ViewStart` entry at the mark's op has discarded its checksum, which is not zero.
+    /// Every entry up to `op` is applied. `marks` has the reply checksum after each request or timer since the last event.
+    Applied { op: OpNumber, marks: Vec<ReplyMark> },
+    /// The `ViewStart` entry at the mark's op has discarded its checksum. An `Applied` with the earlier marks precedes it.
     ReplyChecksumReset(ReplyMark),
     /// The answer to [`ExecutorCommand::LoadSessions`], with the state machine's active `version`. Both are as of `op`.
     SessionsLoaded { view: View, op: OpNumber, version: u32, sessions: Vec<SessionSummary> },
@@ -157,8 +130,6 @@ pub enum ExecutorEvent {
     SessionTickApplied,
     /// A [`ExecutorCommand::RepeatReplies`] of `retry_count` requests has `answered` these.
     RepliesRepeated { retry_count: usize, answered: Vec<Retry> },
-    /// Follows a command that has applied entries or has messages for clients, if those are withheld.
-    OutputWithheld(WithheldOutput),
     /// The answer to [`ExecutorCommand::Probe`].
     ProbeAnswered,
     /// A [`ExecutorCommand::Restore`] arrived. Later events refer to the restored state.

@@ -6,6 +6,7 @@
 //! command that needs a damaged chunk blocks the queue until the replica has repaired it.
 
 mod command;
+mod held_output;
 mod prefetch;
 mod preparation;
 mod reads;
@@ -20,9 +21,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use command::{
-    ExecutorCommand, ExecutorEvent, ExecutorOutput, FailedRead, Retry, WithheldOutput,
-};
+pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput, FailedRead, Retry};
 pub use rebase::{Rebase, load_membership, load_op_gaps};
 
 pub use self::prefetch::DeferredPrefetch;
@@ -41,6 +40,7 @@ use vsrlog_format::types::{
     Checksum, ClientAddress, ClientIdentity, OpNumber, ReplicaId, SessionId,
 };
 
+use self::held_output::HeldOutput;
 use self::reads::PendingJobs;
 use self::state::ExecutorState;
 use crate::age::TimeSteps;
@@ -51,7 +51,7 @@ use crate::state_machine::{
 use crate::timer::{PendingTimer, compute_running_ns};
 use crate::typed::{encode_oversized_reply_error, find_reply_value};
 
-/// A periodic mark is taken at the first entry of each interval of log time.
+/// Formats before the seventh take a periodic mark at the first entry of each interval of log time.
 const MARK_INTERVAL_NS: u64 = 100_000_000;
 
 /// Why a command cannot be performed.
@@ -98,8 +98,11 @@ pub struct Executor<S> {
     reported_timer: Option<PendingTimer>,
     /// What remains of the last [`ExecutorCommand::RouteReplies`].
     routes: VecDeque<(OpNumber, ClientAddress)>,
-    /// The marks of the running command, while the output is withheld.
-    withheld_marks: Option<Vec<ReplyMark>>,
+    /// The marks for the next [`ExecutorEvent::Applied`].
+    marks: Vec<ReplyMark>,
+    /// The op of the last applied request or timer, or else that of the restored checkpoint.
+    result_op: OpNumber,
+    held_output: HeldOutput,
     prepared: PreparedRequests,
     pending_jobs: Arc<Mutex<PendingJobs>>,
     /// A failed command, and those after it.
@@ -121,7 +124,9 @@ impl<S: StateMachine> Executor<S> {
             request_selector: None,
             reported_timer: None,
             routes: VecDeque::new(),
-            withheld_marks: None,
+            marks: Vec::new(),
+            result_op: OpNumber(0),
+            held_output: HeldOutput::default(),
             prepared: PreparedRequests::default(),
             pending_jobs: Arc::default(),
             blocked_commands: VecDeque::new(),
@@ -151,8 +156,8 @@ impl<S: StateMachine> Executor<S> {
             ExecutorCommand::Probe => {
                 return emit(ExecutorOutput::Event(ExecutorEvent::ProbeAnswered));
             }
-            ExecutorCommand::WithholdOutput(is_withheld) => {
-                return self.withheld_marks = is_withheld.then(Vec::new);
+            ExecutorCommand::HoldOutput { first_op } => {
+                return self.held_output.set_first_op(first_op, emit);
             }
             ExecutorCommand::Resume => self.blocked_commands.push_front(command),
             ExecutorCommand::Validate { version, timestamp, bodies, prefetched } => {
@@ -171,6 +176,7 @@ impl<S: StateMachine> Executor<S> {
             ExecutorCommand::Restore(_) => {
                 emit(ExecutorOutput::Event(ExecutorEvent::RestoreBegan));
                 self.reported_timer = None;
+                self.held_output.discard_outputs(emit);
                 self.cancel_blocked_commands(emit);
                 self.blocked_commands.push_front(command);
             }
@@ -182,7 +188,7 @@ impl<S: StateMachine> Executor<S> {
             }
         }
         while let Some(command) = self.blocked_commands.pop_front() {
-            if let Err(failure) = self.perform_or_withhold(&command, emit) {
+            if let Err(failure) = self.perform_or_hold(&command, emit) {
                 self.blocked_commands.push_front(command);
                 return emit(ExecutorOutput::Event(match failure {
                     Failure::Checkpoint(error) => ExecutorEvent::Blocked(error),
@@ -209,30 +215,27 @@ impl<S: StateMachine> Executor<S> {
         }
     }
 
-    /// Performs `command`, and passes its messages to the replica if the output is withheld.
-    fn perform_or_withhold(
+    /// Performs `command`, and holds its output for clients unless that is released.
+    fn perform_or_hold(
         &mut self,
         command: &ExecutorCommand,
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), Failure> {
-        let (first_mark, mut messages) = (self.state.get_latest_mark(), Vec::new());
-        let is_withheld = self.withheld_marks.is_some();
-        let result = self.perform_command(command, &mut |output| match output {
-            ExecutorOutput::SendToClient(connection, message) if is_withheld => {
-                messages.push((connection, message))
+        let (is_holding, mut outputs) = (self.held_output.is_enabled(), Vec::new());
+        let result = self.perform_command(command, &mut |output| {
+            if is_holding && HeldOutput::is_for_client(&output) {
+                outputs.push(output)
+            } else {
+                emit(output)
             }
-            output => emit(output),
         });
-        if let Some(marks) = &mut self.withheld_marks
-            && (!marks.is_empty() || !messages.is_empty())
-        {
-            let marks = std::iter::once(first_mark).chain(marks.drain(..)).collect();
-            emit(ExecutorOutput::Event(ExecutorEvent::OutputWithheld(WithheldOutput {
-                marks,
-                messages,
-            })));
-        }
+        self.held_output.push_outputs(self.result_op, outputs, emit);
         result
+    }
+
+    fn report_applied(&mut self) -> ExecutorOutput {
+        let (op, marks) = (self.state.applied.op, std::mem::take(&mut self.marks));
+        ExecutorOutput::Event(ExecutorEvent::Applied { op, marks })
     }
 
     /// Performs `command`, or as much of it as an earlier attempt has left.
@@ -252,7 +255,7 @@ impl<S: StateMachine> Executor<S> {
                         group.iter().try_for_each(|entry| self.apply_entry(entry, emit))
                     });
                 self.report_pending_timer(emit);
-                emit(self.state.report_applied());
+                emit(self.report_applied());
                 result?;
             }
             ExecutorCommand::LoadSessions { view } => {
@@ -298,11 +301,11 @@ impl<S: StateMachine> Executor<S> {
                 emit(self.state.report_view(self.state.applied));
                 self.report_adopted(emit);
                 self.report_pending_timer(emit);
-                emit(self.state.report_applied());
+                emit(self.report_applied());
             }
             ExecutorCommand::Resume
             | ExecutorCommand::Probe
-            | ExecutorCommand::WithholdOutput(_)
+            | ExecutorCommand::HoldOutput { .. }
             | ExecutorCommand::Validate { .. }
             | ExecutorCommand::Prefetch(_)
             | ExecutorCommand::ValidateForPrimary { .. } => {}
@@ -359,13 +362,18 @@ impl<S: StateMachine> Executor<S> {
         match body {
             EntryBody::ViewStart(parameters) => {
                 self.state.sessions.set_parameters(parameters);
+                // The replicas have replayed different parts of an earlier format, perhaps with another encoding of replies.
+                let is_upgrade =
+                    (self.state.format + 1..=parameters.format).contains(&SEVENTH_FORMAT);
                 self.state.format = parameters.format;
                 self.has_first_format_data |= parameters.format == FIRST_FORMAT;
-                if parameters.resets_reply_checksum {
-                    let mark = ReplyMark { op: header.op, checksum: self.state.reply_checksum };
-                    if mark.checksum != 0 {
-                        emit(ExecutorOutput::Event(ExecutorEvent::ReplyChecksumReset(mark)));
+                if (parameters.resets_reply_checksum || is_upgrade) && parent.op > OpNumber(0) {
+                    if !self.marks.is_empty() {
+                        self.report_pending_timer(emit);
+                        emit(self.report_applied());
                     }
+                    let mark = ReplyMark { op: header.op, checksum: self.state.reply_checksum };
+                    emit(ExecutorOutput::Event(ExecutorEvent::ReplyChecksumReset(mark)));
                     (self.state.reply_checksum, self.state.periodic_mark) = Default::default();
                 }
                 self.state.history_budget_bytes = parameters.history_budget_bytes;
@@ -422,11 +430,14 @@ impl<S: StateMachine> Executor<S> {
         }
         self.state.running_ns = self.compute_running_ns(header);
         self.state.applied = header.to_head();
-        if header.timestamp.0 / MARK_INTERVAL_NS != parent.timestamp.0 / MARK_INTERVAL_NS {
+        if self.state.format < SEVENTH_FORMAT
+            && header.timestamp.0 / MARK_INTERVAL_NS != parent.timestamp.0 / MARK_INTERVAL_NS
+        {
             self.state.periodic_mark = self.state.get_latest_mark();
         }
-        if let Some(marks) = &mut self.withheld_marks {
-            marks.push(self.state.get_latest_mark());
+        if header.kind.calls_state_machine() {
+            self.result_op = header.op;
+            self.marks.push(self.state.get_latest_mark());
         }
         Ok(())
     }
@@ -603,6 +614,7 @@ impl<S: StateMachine> Executor<S> {
             self.context_op_gaps = Box::leak(Box::new(state.op_gaps.clone()));
         }
         self.has_first_format_data = state.format == FIRST_FORMAT;
+        self.result_op = state.applied.op;
         self.state = state;
         Ok(())
     }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use vsrlog_checkpoint::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointWriter, ChunkStore, Manifest,
 };
-use vsrlog_format::entry::{EntryHeader, EntryKind, EntryRange, LogHead};
+use vsrlog_format::digest::{DigestKind, ResultDigest};
+use vsrlog_format::entry::{Entry, EntryHeader, EntryKind, EntryRange, LogHead};
+use vsrlog_format::legacy_results::StoredReplyMark;
 use vsrlog_format::op_gaps::{MIN_GAP_OPS, OpGaps};
 use vsrlog_format::quorum::{INITIAL_VERSION, Membership};
-use vsrlog_format::storage::StoredReplyMark;
 use vsrlog_format::types::{Epoch, OpNumber, SessionId};
 
 use super::state::ExecutorState;
@@ -109,7 +110,15 @@ impl Rebase {
         // The id of a session is the original op of its registration.
         let convert_session =
             |id: SessionId| if id.0 > self.common_op.0 { SessionId(id.0 + self.shift) } else { id };
-        let entries = entries.renumber_after(self.head, convert_session);
+        // The gap changes every later checkpoint, and a request with a new op may get another reply.
+        let convert_digest = |entry: &Entry| {
+            let digest = entry.find_digest()?;
+            let is_valid = digest.kind == DigestKind::Replies
+                && digest.get_result_op(entry.get_header().op) <= self.common_op;
+            let renumbered = ResultDigest { kind: DigestKind::Renumbered, ..digest };
+            (!is_valid).then(|| renumbered.to_content().body)
+        };
+        let entries = entries.renumber_after(self.head, convert_session, convert_digest);
         self.head = entries.get_head();
         for entry in
             entries.iter().filter(|entry| entry.get_header().kind == EntryKind::Reconfigure)

@@ -30,6 +30,7 @@ pub(super) struct ExecutorState {
     pub(super) sessions: SessionTable,
     /// Chains every reply since the last `ViewStart` entry that reset it.
     pub(super) reply_checksum: u64,
+    /// Only formats before the seventh update it. It remains because it is part of their checkpoints.
     pub(super) periodic_mark: ReplyMark,
     /// That of the last `ViewStart` entry.
     pub(super) format: u32,
@@ -98,13 +99,6 @@ impl ExecutorState {
     /// Reports that the applied entry with `head` is of the last applied view.
     pub(super) fn report_view(&self, head: LogHead) -> ExecutorOutput {
         ExecutorOutput::Event(ExecutorEvent::ViewApplied(head, self.get_timeline(head.op)))
-    }
-
-    pub(super) fn report_applied(&self) -> ExecutorOutput {
-        ExecutorOutput::Event(ExecutorEvent::Applied {
-            latest: self.get_latest_mark(),
-            periodic: self.periodic_mark,
-        })
     }
 
     pub(super) fn write_to(

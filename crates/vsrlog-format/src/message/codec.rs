@@ -135,7 +135,9 @@ impl Message {
         let payload = join_payload(header, body)?;
         let has_zero_reserved_bytes = match &payload {
             Payload::DoViewChange(vote, _) => is_zero(&vote.reserved),
-            Payload::Heartbeat(heartbeat) => is_zero(&heartbeat.reserved),
+            Payload::Heartbeat(heartbeat) => {
+                is_zero(&heartbeat.reserved) && is_zero(&heartbeat.results.reserved)
+            }
             Payload::ViewNotification(notification) => is_zero(&notification.reserved),
             Payload::BodyReceipt(receipt) => is_zero(&receipt.reserved),
             Payload::CopyDeclined(declined) => is_zero(&declined.reserved),
@@ -291,6 +293,7 @@ define_commands! {
         PrefetchResult = 59,
         ForwardedHold = 63,
         RequestTimeMark = 49,
+        ReplyMark = 60,
         Register = 64,
         CloseSession = 66,
         RequestStatus = 68,

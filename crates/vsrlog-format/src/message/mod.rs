@@ -9,8 +9,8 @@ mod codec;
 mod forwarding;
 mod header;
 mod packed;
-mod replay;
 mod replica;
+mod results;
 mod sparse;
 mod validation;
 
@@ -20,8 +20,8 @@ pub use forwarding::*;
 pub use header::{
     DecodeError, HEADER_SIZE, Header, MAX_BODY_SIZE, PROTOCOL_VERSION, PROTOCOL_VERSIONS,
 };
-pub use replay::*;
 pub use replica::*;
+pub use results::*;
 pub use validation::*;
 
 use crate::entry::{Body, EntryRange};
@@ -88,6 +88,7 @@ pub enum Payload {
     ConfirmEpoch(NoFields),
     ConfirmEpochOk(EpochConfirmation),
     Commit(Commit),
+    ReplyMark(ReplyMark),
     Submissions(NoFields, Body),
     ForwardingFence(ForwardingFence),
     FenceCommitted(ForwardingFence),
@@ -193,6 +194,7 @@ impl Payload {
             }
             Self::PrepareOk(_)
             | Self::Commit(_)
+            | Self::ReplyMark(_)
             | Self::FenceCommitted(_)
             | Self::RequestTimeMark(_)
             | Self::ForwardedRejection(_)

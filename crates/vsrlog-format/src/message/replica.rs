@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
-use super::{ReplayReport, Request, define_wire_struct};
+use super::{Request, ResultReport, define_wire_struct};
 use crate::chunk::{CheckpointDescriptor, ChunkId};
 use crate::entry::LogHead;
 use crate::history_summary::PackedHistorySummary;
@@ -12,7 +12,6 @@ use crate::types::{
     BootId, ClientIdentity, Epoch, Instant, OpNumber, ReplicaId, ReplicaSet, RequestNumber,
     SessionId, Timestamp, View,
 };
-use crate::verdict::VerdictRecord;
 
 /// How far a replica's state can be relied on.
 #[derive(
@@ -172,31 +171,13 @@ impl QuorumRoundTrips {
 }
 
 define_wire_struct! {
-    /// A running checksum of the state machine's replies.
+    /// A running checksum of the state machine's replies. As a message, it tells the primary the sender's latest one.
     #[derive(Default, Serialize, Deserialize)]
     ReplyMark {
         /// The last op that it covers, or zero.
         op: OpNumber,
         /// The checksum.
         checksum: u64,
-    }
-}
-
-define_wire_struct! {
-    /// Where a replica's state comes from, which decides the weight of its results.
-    #[derive(Default)]
-    StateOrigin {
-        /// The state counts as independent only for ops after this one. Up to it, all members agreed, but
-        /// they may have copied one state.
-        unanimous_op: OpNumber,
-        /// The checkpoint from which the state was last restored, or zero.
-        restored_manifest: ChunkId,
-        /// The op of that checkpoint, or zero.
-        restored_op: OpNumber,
-        /// The op of the `ViewStart` entry of the first view that the process joined, or zero.
-        joined_op: OpNumber,
-        /// The first op since the restore at which a majority had the same replies, or zero.
-        matched_op: OpNumber,
     }
 }
 
@@ -282,8 +263,8 @@ define_wire_struct! {
         pinned_manifest: ChunkId,
         /// The head of that checkpoint, which is committed, or zero.
         pinned_head: LogHead,
-        /// The check of the sender's replay, and of the receiver's.
-        replay: ReplayReport,
+        /// The sender's results.
+        results: ResultReport,
         /// Which segments of the history the sender holds.
         history: PackedHistorySummary,
         /// The size of the entries between two checkpoints that the sender's disk has room for, or zero if it
@@ -295,12 +276,6 @@ define_wire_struct! {
         unsaved_memory_limit: u64,
         /// The same for its `max_state_bytes`.
         state_memory_limit: u64,
-        /// The sender's latest mark, and its latest periodic one.
-        reply_marks: [ReplyMark; 2],
-        /// Where the sender's state comes from.
-        origin: StateOrigin,
-        /// The sender's verdict on that state.
-        verdict: VerdictRecord,
         /// The view of the entry at `head_op`.
         head_view: View,
         /// The epoch of that entry.
@@ -358,10 +333,6 @@ define_wire_struct! {
         is_log_synced: bool,
         /// Whether the sender is a primary that can commit and answer requests.
         is_serving: bool,
-        /// Whether this boot of the sender captured `checkpoint` from its own state.
-        is_checkpoint_captured: bool,
-        /// Whether the sender's state is known not to be a copy of a single, possibly wrong one.
-        is_state_independent: bool,
         /// The `rollback_tolerance` of the sender's configuration.
         configured_rollback_tolerance: u8,
         /// Whether the sender may lack a segment of the history that it has not left to the archive.
@@ -383,7 +354,7 @@ define_wire_struct! {
         /// Whether the sender's link or process delays messages far more than those of its peers.
         is_degraded: bool,
         /// Zero.
-        reserved: [u8; 1],
+        reserved: [u8; 3],
     }
 }
 

@@ -149,6 +149,7 @@ pub(crate) fn is_exempt_from_limits(kind: EntryKind) -> bool {
             | EntryKind::Reconfigure
             | EntryKind::EpochStart
             | EntryKind::TimeStep
+            | EntryKind::Digest
     )
 }
 

@@ -155,7 +155,7 @@ impl Cluster {
 
     /// Returns whether the running `replica` has restored a checkpoint since its boot.
     pub(crate) fn has_restored(&self, replica: ReplicaId) -> bool {
-        self.hosts[replica.to_index()].get_process().has_restored
+        self.hosts[replica.to_index()].get_process().restored_op.0 > 0
     }
 
     fn open_disk_copy(&self, replica: ReplicaId) -> Storage {
@@ -244,13 +244,7 @@ impl Cluster {
     pub(super) fn stop_replica(&mut self, replica: ReplicaId, error: FatalError) {
         let (name, host) = (Node::from(replica), &self.hosts[replica.to_index()]);
         let is_justified = match error {
-            FatalError::Diverged(_) => self.protocol.has_deviated(replica),
-            FatalError::ReplayMismatch(mismatch) => {
-                self.may_fail_replay(replica)
-                    || mismatch.has_other_replies && host.has_given_wrong_replies
-            }
-            FatalError::ReplayExceedsMemory { .. } => self.has_changed_logic(replica),
-            FatalError::UncheckedReplay { last_op } => self.may_refuse_replay(replica, last_op),
+            FatalError::Diverged(_) | FatalError::ReplayMismatch(_) => self.may_be_refuted(replica),
             FatalError::Removed { epoch } => {
                 self.coverage.record_mark("host: Removed");
                 !self.protocol.log.epochs.get_membership(epoch).contains(replica)

@@ -167,7 +167,6 @@ impl Cluster {
                 {
                     heartbeat.checkpoint_digest = 0;
                 }
-                self.record_replaying_peer(replica, &message);
                 self.push_input(replica, Input::ReplicaMessage(message));
             }
             (Node::Client(client), Node::Replica(replica)) => {

@@ -86,6 +86,7 @@ pub struct Cluster {
     history: HistoryChecker,
     history_state: history::HistoryState,
     health: HealthChecker,
+    logged_results: replay::LoggedResults,
     coverage: Coverage,
     /// What the replicas did in the last step.
     fault_triggers: Vec<(ReplicaId, FaultTrigger)>,
@@ -110,6 +111,7 @@ impl Cluster {
             history: HistoryChecker::new(options.application.clone()),
             health: HealthChecker::new(&options.protocol),
             history_state: history::HistoryState::new(options.seed),
+            logged_results: Default::default(),
             now: Instant(0),
             events: EventQueue::new(),
             clients: Vec::new(),

@@ -1,41 +1,44 @@
-//! Binaries with changed logic, and the check that their replay reaches neither a client nor the disk.
+//! Binaries with changed logic, and the checks that only certified results reach a client or the disk.
 
-use vsrlog_core::{Action, ProtocolConfig, TraceEvent};
-use vsrlog_format::entry::EntryKind;
-use vsrlog_format::message::{ExecutableState, Message, Payload, ReplayReport, ReplayStage};
-use vsrlog_format::storage::{StoredState, WriteOperation};
-use vsrlog_format::types::{OpNumber, ReplicaId, ReplicaSet};
+use std::collections::BTreeMap;
+
+use vsrlog_core::{Action, FatalError, ProtocolConfig, TraceEvent};
+use vsrlog_executor::executor::ExecutorCommand;
+use vsrlog_format::digest::{ExecutableSet, ResultDigest};
+use vsrlog_format::message::{Message, Payload};
+use vsrlog_format::storage::WriteOperation;
+use vsrlog_format::types::{Checksum, OpNumber, ReplicaId, ReplicaSet};
 
 use super::Cluster;
 use super::host::Host;
 use crate::network::Node;
 use crate::state_machine::{ChangedLogic, HashChain};
 
-/// The checksum of every binary with changed logic.
-const CHANGED_EXECUTABLE_ID: u64 = u64::MAX - 1;
+/// What the committed `Digest` entries and the operator have certified.
+#[derive(Default)]
+pub(super) struct LoggedResults {
+    /// By the op of the entry.
+    digests: BTreeMap<OpNumber, ResultDigest>,
+    /// The last op with a certified result.
+    covered_op: OpNumber,
+    /// The replicas whose states have ever been wrong.
+    deviated_replicas: ReplicaSet,
+    /// Whether those replicas were a quorum or its only able part, or an operator has kept such a state.
+    may_be_wrong: bool,
+}
 
 impl Host {
     pub(super) fn configure_executable(
         &mut self,
         config: &mut ProtocolConfig,
-        stored: &StoredState,
-        has_changed_logic: bool,
+        changed_logic: Option<(ChangedLogic, OpNumber)>,
     ) {
-        config.executable_id =
-            if has_changed_logic { CHANGED_EXECUTABLE_ID } else { self.executable_id };
-        self.has_run_other_executable |= !has_changed_logic && config.executable_id != 1;
-        // An operator consents only to a binary with the original logic.
-        config.accepted_executable_op =
-            if has_changed_logic { 0 } else { self.accepted_executable_op };
-        if !has_changed_logic {
-            config.accepted_replay_op = config.accepted_replay_op.max(self.accepted_replay_op);
-        }
-        self.replaying_peers = ReplicaSet::default();
-        self.has_consent = config.accepted_executable_op.max(config.accepted_replay_op)
-            > stored.checkpoint.head.op.0;
-        self.needs_consent = ![0, config.executable_id]
-            .contains(&stored.durable_state.executable.id)
-            && config.accepted_executable_op <= stored.checkpoint.head.op.0;
+        // A change that affects other ops is another binary.
+        config.executable_id = changed_logic.map_or(self.executable_id, |(change, op)| {
+            Checksum::compute(format!("{change:?} {op}").as_bytes()).to_u64()
+        });
+        self.running_executable_id = config.executable_id;
+        self.has_run_changed_logic = changed_logic.is_some();
     }
 }
 
@@ -45,82 +48,8 @@ impl Cluster {
         self.hosts[replica.to_index()].executable_id = id;
     }
 
-    /// Sets `accepted_executable_op` for the later boots of `replica`.
-    pub fn set_accepted_executable_op(&mut self, replica: ReplicaId, op: OpNumber) {
-        self.hosts[replica.to_index()].accepted_executable_op = op.0;
-    }
-
-    /// Sets `accepted_replay_op` for the later boots of `replica`, if its earlier replies may have been the wrong ones.
-    pub(crate) fn accept_other_replies(&mut self, replica: ReplicaId, op: OpNumber) {
-        let host = &mut self.hosts[replica.to_index()];
-        if host.has_given_wrong_replies {
-            host.accepted_replay_op = op.0;
-        }
-    }
-
-    /// Returns whether `replica` runs a changed executable without consent, and has not finished the check of its replay.
-    pub(crate) fn is_executable_unaccepted(&self, replica: ReplicaId) -> bool {
-        self.hosts[replica.to_index()].needs_consent && !self.is_executable_recorded(replica)
-    }
-
-    /// Records the sender of `message` if that is a heartbeat for `replica` with an unfinished check of a replay.
-    pub(super) fn record_replaying_peer(&mut self, replica: ReplicaId, message: &Message) {
-        if let Payload::Heartbeat(heartbeat) = &message.payload
-            && message.receiver == replica
-            && heartbeat.replay.stage != ReplayStage::Finished
-        {
-            self.hosts[replica.to_index()].replaying_peers.insert(message.sender);
-        }
-    }
-
-    /// Returns whether `replica` may stop with `UncheckedReplay` at `last_op`. Its executable must need the consent, a
-    /// request up to `last_op` must follow its checkpoint, and a replication quorum must have been checking a replay
-    /// during this boot. The last condition excludes a rolling upgrade.
-    pub(super) fn may_refuse_replay(&self, replica: ReplicaId, last_op: OpNumber) -> bool {
-        use EntryKind::{RefusedRequest, Request, Timer};
-        let (host, status) = (&self.hosts[replica.to_index()], self.get_status(replica));
-        let has_request = self.protocol.log.get_committed_log().iter().any(|header| {
-            (status.checkpoint.head.op + 1..=last_op).contains(&header.op)
-                && matches!(header.kind, Request | RefusedRequest | Timer)
-        });
-        let replaying_members = host.replaying_peers.iter().chain([replica]);
-        host.needs_consent
-            && has_request
-            && status.membership.find_replicated_value(replaying_members.map(|id| (id, true)))
-    }
-
-    /// Changed logic is reported as unchanged after its check, and on a directory that has never recorded an executable.
-    /// The peers have then heard of another executable.
-    pub(super) fn record_replay_report(&mut self, replica: ReplicaId, report: ReplayReport) {
-        let is_other = self.has_changed_logic(replica)
-            && matches!(report.executable, ExecutableState::Unchanged | ExecutableState::Majority);
-        let host = &mut self.hosts[replica.to_index()];
-        host.has_run_other_executable |= is_other;
-        host.replay_report = report;
-    }
-
-    /// Returns whether `replica` is checking its replay without the consent, and has not stored that most voters ran its
-    /// executable when its log received the requests.
-    pub(crate) fn is_replay_unproven(&self, replica: ReplicaId) -> bool {
-        let Host { has_consent, replay_report, .. } = &self.hosts[replica.to_index()];
-        !has_consent
-            && replay_report.stage == ReplayStage::CheckingState
-            && replay_report.executable != ExecutableState::Majority
-    }
-
-    pub(crate) fn has_run_other_executable(&self) -> bool {
-        self.hosts.iter().any(|host| host.has_run_other_executable)
-    }
-
-    /// Returns whether the directory of `replica` records the executable that has the original logic.
-    pub(crate) fn is_executable_recorded(&self, replica: ReplicaId) -> bool {
-        self.protocol.get_recorded_executable_id(replica)
-            == self.hosts[replica.to_index()].executable_id
-    }
-
-    /// Gives the next boot of `replica`, and no later one, a binary with `change`.
-    ///
-    /// If that process accepts its replay without a comparison, which the guarantees allow, it is killed.
+    /// Gives the next boot of `replica`, and no later one, a binary with `change`. That affects the requests whose
+    /// results were certified before that boot.
     pub fn set_changed_logic(&mut self, replica: ReplicaId, change: Option<ChangedLogic>) {
         self.hosts[replica.to_index()].changed_logic = change;
     }
@@ -130,19 +59,55 @@ impl Cluster {
         self.hosts[replica.to_index()].memory_budget.max_unsaved_bytes = max_bytes;
     }
 
-    /// Returns the change for a boot from `stored`, and an op that was executed before that boot.
+    /// Returns the change for the next boot, and the last op that it affects.
     pub(super) fn take_changed_logic(
         &mut self,
         replica: ReplicaId,
-        stored: &StoredState,
     ) -> Option<(ChangedLogic, OpNumber)> {
         let change = self.hosts[replica.to_index()].changed_logic.take()?;
-        let commit =
-            self.find_primary().map(|replica| self.get_status(replica).commit).unwrap_or_default();
-        let op = commit.max(stored.commit).max(stored.durable_state.reply_mark.op);
-        let op = if let ChangedLogic::OneReply(reply_op) = change { op.max(reply_op) } else { op };
+        let op = self.logged_results.covered_op;
         self.trace(Node::from(replica), format_args!("has changed {change:?} through op {op}"));
         Some((change, op))
+    }
+
+    /// Returns whether each replica of `group` replays a result from which an executable may have answered that no
+    /// replica of `group` runs on a certified checkpoint.
+    pub(crate) fn lacks_logged_executable(&self, group: &[ReplicaId]) -> bool {
+        // An uncertified checkpoint has replaced the earlier one that its executable could have confirmed.
+        let is_uncertified = |replica: ReplicaId| {
+            let stored =
+                self.get_disk(replica).scan_log().map(|log| log.get_stored_state().clone());
+            stored.is_some_and(|stored| {
+                !stored.durable_state.results.certifies_checkpoint(&stored.checkpoint)
+            })
+        };
+        let running = (group.iter().filter(|&&id| !is_uncertified(id)))
+            .map(|id| ExecutableSet::from_id(self.hosts[id.to_index()].running_executable_id))
+            .fold(ExecutableSet::default(), ExecutableSet::merge_with);
+        group.iter().all(|&replica| {
+            let status = self.get_status(replica);
+            let saved_op = self.hosts[replica.to_index()].get_process().restored_op;
+            !status.is_ready()
+                && self
+                    .logged_results
+                    .digests
+                    .range(saved_op..)
+                    .any(|(_, digest)| !running.contains_all(digest.executables))
+        })
+    }
+
+    /// Returns whether `replica` has stopped for its results, although its binary had the original logic.
+    pub(crate) fn is_refuted(&self, replica: ReplicaId) -> bool {
+        match self.find_fatal_error(replica) {
+            Some(FatalError::ReplayMismatch(_)) => {
+                !self.hosts[replica.to_index()].has_run_changed_logic
+            }
+            error => matches!(error, Some(FatalError::Diverged(_))),
+        }
+    }
+
+    pub(crate) fn may_log_wrong_results(&self) -> bool {
+        self.logged_results.may_be_wrong
     }
 
     fn find_state_machine(&self, replica: ReplicaId) -> Option<&HashChain> {
@@ -160,35 +125,82 @@ impl Cluster {
         self.find_state_machine(replica).is_some_and(|chain| chain.is_rewritten)
     }
 
-    /// Changed logic has no effect on the ops that a restored checkpoint covers.
-    fn may_rewrite_state(&self, replica: ReplicaId) -> bool {
-        let change = self.find_state_machine(replica).and_then(|chain| chain.changed_logic);
-        change.is_some_and(|(_, op)| op > self.get_status(replica).checkpoint.head.op)
+    pub(super) fn may_be_refuted(&self, replica: ReplicaId) -> bool {
+        self.protocol.has_deviated(replica)
+            || self.is_state_rewritten(replica)
+            || self.logged_results.may_be_wrong
     }
 
-    pub(super) fn may_fail_replay(&self, replica: ReplicaId) -> bool {
-        self.is_state_rewritten(replica)
-            || self.iter_replicas().any(|replica| self.protocol.has_deviated(replica))
-    }
-
-    pub(super) fn check_replay_answer(&self, replica: ReplicaId) {
-        let name = Node::from(replica);
+    /// Checks that an application's `message` reveals only a state that the log or an operator has certified.
+    pub(super) fn check_released_message(&self, replica: ReplicaId, message: &Message) {
+        let (name, results) = (Node::from(replica), &self.logged_results);
+        let op = match &message.payload {
+            Payload::Reply(reply, _) => reply.op,
+            Payload::ReadReply(reply, _) => reply.op,
+            _ => return,
+        };
         assert!(!self.is_state_rewritten(replica), "{name} answers from a rewritten state");
+        if !self.options.protocol.checks_replay || self.options.protocol.has_verified_logic {
+            return;
+        }
+        let log = self.protocol.log.get_committed_log();
+        let mut uncovered =
+            log.get(results.covered_op.0 as usize..op.0 as usize).into_iter().flatten();
+        assert!(
+            !uncovered.any(|header| header.kind.calls_state_machine()),
+            "{name} answers at op {op}, but the log certifies only op {}",
+            results.covered_op
+        );
+        let wrong_op = self.find_state_machine(replica).and_then(|chain| chain.first_wrong_op);
+        assert!(
+            results.may_be_wrong || wrong_op.is_none_or(|wrong_op| op < wrong_op),
+            "{name} gives a wrong answer at op {op} that no quorum has computed"
+        );
     }
 
     /// Checks `action`, and returns whether the process continues.
     pub(super) fn check_replay_action(&mut self, replica: ReplicaId, action: &Action) -> bool {
+        // Changed logic counts for nothing, so it excuses no wrong result.
+        let has_deviated = self.protocol.has_deviated(replica) && !self.has_changed_logic(replica);
+        let is_rewritten = self.is_state_rewritten(replica);
+        let results = &mut self.logged_results;
+        if has_deviated {
+            results.deviated_replicas.insert(replica);
+        }
         match action {
-            _ if !self.has_changed_logic(replica) => {}
-            Action::Trace(TraceEvent::AcceptedUncomparedReplay)
-                if self.may_rewrite_state(replica) =>
-            {
-                self.coverage.record_mark("host: AcceptedChangedLogic");
-                return false;
+            Action::Execute(ExecutorCommand::Apply(entries)) => {
+                for entry in entries.iter() {
+                    let (Some(digest), op) = (entry.find_digest(), entry.get_header().op) else {
+                        continue;
+                    };
+                    results.digests.insert(op, digest);
+                    results.covered_op = results.covered_op.max(digest.get_result_op(op));
+                }
+            }
+            Action::Trace(TraceEvent::CertifiedWithoutQuorum) => {
+                results.may_be_wrong |= results.deviated_replicas.count_replicas() > 0
+            }
+            Action::Trace(TraceEvent::KeptState) => {
+                let op = self.hosts[replica.to_index()].get_process().status.kept_op;
+                results.covered_op = results.covered_op.max(op);
+                results.may_be_wrong |= results.deviated_replicas.count_replicas() > 0;
+            }
+            // Its log ends before the first digest of its replay. The checkpoint would need an erasure.
+            Action::Trace(TraceEvent::SavedUncertifiedCheckpoint) if is_rewritten => {
+                let status = self.get_status(replica);
+                let (saved_op, digests) = (status.checkpoint.head.op, &self.logged_results.digests);
+                return (digests.range(..=status.applied_op))
+                    .any(|(&op, digest)| digest.get_result_op(op) > saved_op);
             }
             Action::Write(command) => {
+                let membership = &self.hosts[replica.to_index()].get_process().status.membership;
+                let deviated = results.deviated_replicas;
+                results.may_be_wrong |= deviated.count_replicas() > 0
+                    && (2 * deviated.count_replicas() > membership.get_members().len()
+                        || membership.find_replicated_value(deviated.iter().map(|id| (id, true))));
                 if let WriteOperation::SaveCheckpoint(checkpoint) = &command.operation {
-                    let is_rewritten = self.protocol.checkpoints.is_divergent(checkpoint);
+                    let is_rewritten = self.has_changed_logic(replica)
+                        && self.protocol.checkpoints.is_divergent(checkpoint);
                     assert!(!is_rewritten, "{} saves a rewritten state", Node::from(replica));
                 }
             }

@@ -1,7 +1,7 @@
 //! The faults that concern checkpoints: damaged chunks, replicas that fall behind the trimmed log,
 //! and nondeterministic state machines.
 
-use vsrlog_core::{FatalError, TraceEvent};
+use vsrlog_core::TraceEvent;
 use vsrlog_format::types::ReplicaId;
 
 use super::Driver;
@@ -14,8 +14,6 @@ use crate::state_machine::{ChangedLogic, Nondeterminism};
 const MAX_KEEP_STATE_COUNT: u64 = 4;
 /// The suspicion timeouts for which an operator repeats `keep-state`.
 const KEEP_STATE_TIMEOUTS: u32 = 64;
-/// A run may have it once for a quorum, and once for all replicas.
-const UNPROVEN_EXECUTABLE_MARK: &str = "liveness: OperatorAcceptedUnprovenExecutable";
 
 impl Driver {
     /// Damages some chunks of the checkpoint of `replica`, on one or several replicas.
@@ -53,8 +51,10 @@ impl Driver {
 
     /// Selects the binary for the next boot of `replica`.
     pub(super) fn sample_changed_logic(&mut self, replica: ReplicaId) {
-        // Snapshots that differ among the peers prove nothing about a replay, so it is then accepted.
-        if self.cluster.get_options().protocol.checks_replay
+        // The checkers cannot tell a rewritten checkpoint from the copy of a nondeterministic one.
+        let protocol = &self.cluster.get_options().protocol;
+        if protocol.checks_replay
+            && !protocol.has_verified_logic
             && self.parameters.nondeterministic_replica.is_none()
         {
             let change = self.rng.sample_element(&[ChangedLogic::State, ChangedLogic::Replies]);
@@ -66,65 +66,12 @@ impl Driver {
         }
     }
 
-    /// Gives the consent that the error of the stopped `replica` asks for.
-    pub(super) fn accept_refused_replay(&mut self, replica: ReplicaId) {
-        match self.cluster.find_fatal_error(replica) {
-            Some(&FatalError::UncheckedReplay { last_op }) => {
-                self.record_mark("liveness: OperatorAcceptedExecutable");
-                self.cluster.set_accepted_executable_op(replica, last_op);
-            }
-            Some(&FatalError::ReplayMismatch(mismatch)) if mismatch.has_other_replies => {
-                self.cluster.accept_other_replies(replica, mismatch.last_op);
-            }
-            _ => {}
+    /// If guarantee 13 lets `group` wait for an executable that none of its replicas runs, runs `keep-state` and returns true.
+    pub(super) fn replace_absent_executable(&mut self, group: &[ReplicaId]) -> bool {
+        self.cluster.lacks_logged_executable(group) && {
+            self.record_mark("liveness: OperatorAcceptedExecutable");
+            self.keep_state(group)
         }
-    }
-
-    /// If a replica of `group` waits with a changed executable instead of stopping, stops it, gives it the consent and
-    /// returns true. No replica of `group` may be ready. Guarantee 13 allows that wait only while a member is absent.
-    ///
-    /// With all members running, it is excused only if their checkpoints are at different ops. That is an open bug. See
-    /// "can wait instead of stopping" in `docs/known-issues.md`.
-    pub(super) fn accept_waiting_executable(&mut self, group: &[ReplicaId]) -> bool {
-        let members = self.cluster.get_membership().get_members();
-        let has_absent_member = members.iter().any(|member| !group.contains(&member.id));
-        let get_checkpoint_op = |id: ReplicaId| self.cluster.get_status(id).checkpoint.head.op;
-        let has_other_checkpoint =
-            group.iter().any(|&id| get_checkpoint_op(id) != get_checkpoint_op(group[0]));
-        if !has_absent_member && !has_other_checkpoint {
-            return false;
-        }
-        let replica = group.iter().find(|&&replica| self.cluster.is_executable_unaccepted(replica));
-        let is_serving = group.iter().any(|&id| self.cluster.get_status(id).is_ready());
-        let Some(&replica) = replica.filter(|_| !is_serving) else { return false };
-        self.record_mark("liveness: OperatorAcceptedWaitingExecutable");
-        self.cluster.set_accepted_executable_op(replica, self.cluster.get_commit());
-        self.cluster.kill_replica(replica);
-        true
-    }
-
-    /// If guarantee 13 lets `group` wait for the consent, stops it, gives it that and returns true. At most half of all
-    /// voters must be in it with an unchanged executable, and an absent or erased one may have run another. No replica
-    /// of `group` may have finished its check, or have the evidence or the consent to do so.
-    pub(super) fn accept_unproven_executable(&mut self, group: &[ReplicaId]) -> bool {
-        let cluster = &mut self.cluster;
-        let voters = cluster.get_membership().get_voters();
-        let (unchanged, other): (Vec<_>, Vec<_>) = (voters.iter().filter(|id| group.contains(id)))
-            .partition(|&id| cluster.is_executable_recorded(id));
-        let has_absent_voter = unchanged.len() + other.len() < voters.count_replicas();
-        let may_wait = !other.is_empty()
-            && 2 * unchanged.len() <= voters.count_replicas()
-            && (has_absent_voter || cluster.has_run_other_executable())
-            && group.iter().all(|&id| cluster.is_replay_unproven(id))
-            && cluster.get_coverage().count_mark(UNPROVEN_EXECUTABLE_MARK) < 2;
-        if may_wait {
-            for &replica in group {
-                cluster.set_accepted_executable_op(replica, cluster.get_commit());
-                cluster.kill_replica(replica);
-            }
-            self.record_mark(UNPROVEN_EXECUTABLE_MARK);
-        }
-        may_wait
     }
 
     pub(super) fn revert_changed_logic(&mut self) {
@@ -137,7 +84,12 @@ impl Driver {
     }
 
     pub(super) fn start_nondeterminism(&mut self) {
-        let Some(replica) = self.parameters.nondeterministic_replica else { return };
+        // Fixed logic has no code of an application, and logs no digests.
+        let has_application = self.cluster.get_options().protocol.checks_replay;
+        let Some(replica) = self.parameters.nondeterministic_replica.filter(|_| has_application)
+        else {
+            return;
+        };
         let kind = self.rng.sample_element(&[Nondeterminism::Replies, Nondeterminism::Snapshots]);
         self.cluster.set_nondeterminism(replica, Some(kind));
         self.record_mark("fault: StartedNondeterminism");
@@ -163,14 +115,20 @@ impl Driver {
         if !group.iter().any(|&id| self.cluster.get_status(id).is_state_refused) {
             return false;
         }
-        self.record_mark("liveness: OperatorKeptState");
-        let coverage = self.cluster.get_coverage();
         assert!(
-            coverage.count_mark("fault: StartedNondeterminism") > 0,
+            self.cluster.get_coverage().count_mark("fault: StartedNondeterminism") > 0,
             "a deterministic state is refused\n{}",
             self.cluster
         );
-        if coverage.count_mark("liveness: OperatorKeptState") > MAX_KEEP_STATE_COUNT {
+        self.keep_state(group)
+    }
+
+    /// Runs `keep-state` for any replica of `group`, unless the operator has done that too often.
+    pub(super) fn keep_state(&mut self, group: &[ReplicaId]) -> bool {
+        self.record_mark("liveness: OperatorKeptState");
+        if self.cluster.get_coverage().count_mark("liveness: OperatorKeptState")
+            > MAX_KEEP_STATE_COUNT
+        {
             return false;
         }
         let count_choices =
@@ -185,9 +143,5 @@ impl Driver {
             }
         }
         true
-    }
-
-    pub(super) fn is_outvoted(&self, replica: ReplicaId) -> bool {
-        matches!(self.cluster.find_fatal_error(replica), Some(FatalError::Diverged(_)))
     }
 }

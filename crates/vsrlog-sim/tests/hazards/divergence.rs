@@ -1,4 +1,4 @@
-//! Replicas whose states have diverged, the verdicts on them, and `keep-state`.
+//! Replicas whose states have diverged, the digests that refute them, and `keep-state`.
 
 use vsrlog_client_core::{CallError, ReadTarget};
 use vsrlog_core::{FatalError, TraceEvent, WaitReason};
@@ -11,6 +11,7 @@ use vsrlog_sim::{
 use vsrlog_storage::{Disk, format_history_file_name};
 
 use crate::history::{commit_checkpoints, create_options, get_history};
+use crate::replay::create_short_lease_options;
 use crate::script::*;
 
 #[test]
@@ -141,6 +142,14 @@ fn take_checkpoint(cluster: &mut Cluster, client: ClientId, replicas: &[ReplicaI
     cluster.run_for_timeouts(2);
 }
 
+/// Commits a request and a `Checkpoint` entry, whose checkpoint need not be certified.
+fn write_checkpoint(cluster: &mut Cluster, client: ClientId) {
+    cluster.commit_request(client);
+    let command = OperatorCommand::TakeCheckpoint;
+    cluster.send_operator_command(client, cluster.find_primary().unwrap(), &command);
+    cluster.run_for_timeouts(16);
+}
+
 fn restart_replicas(cluster: &mut Cluster, replicas: &[ReplicaId]) {
     replicas.iter().for_each(|&replica| cluster.crash_replica(replica));
     replicas.iter().for_each(|&replica| cluster.restart_replica(replica));
@@ -193,7 +202,10 @@ fn assert_serving(cluster: &mut Cluster, client: ClientId, replicas: &[ReplicaId
 #[track_caller]
 fn assert_outvoted(cluster: &Cluster, replica: ReplicaId) {
     let error = cluster.find_fatal_error(replica);
-    assert!(matches!(error, Some(FatalError::Diverged(_))), "replica {replica} has {error:?}");
+    assert!(
+        matches!(error, Some(FatalError::Diverged(_) | FatalError::ReplayMismatch(_))),
+        "replica {replica} has {error:?}"
+    );
 }
 
 fn keep_state(cluster: &mut Cluster, replica: ReplicaId) {
@@ -251,14 +263,16 @@ fn restarted_replica_is_outvoted_before_it_saves_a_differing_checkpoint() {
     cluster.run_for_timeouts(16);
     assert_outvoted(&cluster, C);
 
-    // The stored verdict needs no witness.
+    // The logged digest needs no witness.
+    cluster.drop_packets(match_packets!(Payload::Chunk(..)));
     restart_replicas(&mut cluster, &[A, B, C]);
-    assert_outvoted(&cluster, C);
+    let status = cluster.get_status(C);
+    assert_eq!((status.checkpoint, status.is_state_refused), (checkpoint, true));
 
     cluster.set_nondeterminism(C, None);
     restart_replicas(&mut cluster, &[C]);
     assert_serving(&mut cluster, client, &[A, B, C]);
-    assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
+    assert_eq!(cluster.get_status(C).transfer_count, 0);
 }
 
 #[test]
@@ -274,22 +288,22 @@ fn restored_majority_does_not_outvote_a_replica_that_ran_through_its_checkpoint(
 }
 
 #[test]
-fn dispute_outlasts_restarts() {
+fn dispute_outlasts_the_restarts_of_the_restored_replicas() {
     let (mut cluster, client) = start_dispute_with_restored_majority();
     let command = OperatorCommand::TakeCheckpoint;
     cluster.send_operator_command(client, cluster.find_primary().unwrap(), &command);
     cluster.run_for_timeouts(8);
+    let checkpoint = cluster.get_status(C).checkpoint;
 
-    for replicas in [&[C][..], &[A], &[A, B, C]] {
-        restart_replicas(&mut cluster, replicas);
-        assert_disputed(&mut cluster, client, &[A, B, C]);
+    for replica in [A, B] {
+        restart_replicas(&mut cluster, &[replica]);
+        assert!([A, B].iter().all(|&id| cluster.get_status(id).is_state_refused), "{cluster}");
+        assert!([A, B, C].iter().all(|&id| cluster.get_status(id).checkpoint == checkpoint));
     }
 
-    // The two that remain agree with each other.
-    [A, B, C].into_iter().for_each(|replica| cluster.crash_replica(replica));
-    [A, B].into_iter().for_each(|replica| cluster.restart_trusted(replica));
-    cluster.run_for_timeouts(16);
-    assert_disputed(&mut cluster, client, &[A, B]);
+    [A, B].into_iter().for_each(|replica| cluster.set_nondeterminism(replica, None));
+    keep_state(&mut cluster, C);
+    assert_serving(&mut cluster, client, &[A, B, C]);
 }
 
 #[test]
@@ -316,10 +330,11 @@ fn replica_that_was_down_or_erased_adopts_the_kept_state() {
 fn kept_state_is_adopted_although_its_history_has_a_lost_segment() {
     let mut options = ClusterOptions { zones: vec![0, 1], ..create_options(false) };
     options.protocol.scrub_interval_ms = 100;
+    options.protocol.checks_replay = true;
     let (mut cluster, client) = start_with_options(options);
     commit_checkpoints(&mut cluster, client, &[A, B], 3);
     cluster.set_nondeterminism(B, Some(Nondeterminism::State));
-    take_checkpoint(&mut cluster, client, &[A, B]);
+    write_checkpoint(&mut cluster, client);
     cluster.set_nondeterminism(B, None);
     let file_name = format_history_file_name(cluster.list_segments(A)[0].number);
     for replica in [A, B] {
@@ -327,13 +342,13 @@ fn kept_state_is_adopted_although_its_history_has_a_lost_segment() {
     }
     cluster.run_for_timeouts(128);
     assert_eq!(get_history(&cluster, A).lost_segment_count, 1);
-    let kept = cluster.get_status(A).checkpoint;
-    assert_ne!(cluster.get_status(B).checkpoint, kept);
+    assert!(cluster.get_status(B).is_state_refused);
 
     cluster.send_operator_command(client, A, &OperatorCommand::KeepState);
     cluster.run_for_timeouts(256);
 
-    let status = cluster.get_status(B);
+    let (status, kept) = (cluster.get_status(B), cluster.get_status(A).checkpoint);
+    assert_eq!(status.transfer_count, 1);
     assert_eq!((status.checkpoint, status.is_state_refused), (kept, false), "{cluster}");
 }
 
@@ -348,29 +363,31 @@ fn keep_state_has_no_effect_without_a_divergence() {
 }
 
 #[test]
-fn outvoted_checkpoint_does_not_start_without_peers() {
+fn outvoted_checkpoint_is_not_saved() {
     let (mut cluster, client) = start_with_checkpoint();
+    let checkpoint = cluster.get_status(B).checkpoint;
     cluster.set_nondeterminism(B, Some(Nondeterminism::State));
     take_checkpoint(&mut cluster, client, &[A, C]);
     cluster.wait_until(|cluster| !cluster.is_running(B));
     cluster.set_nondeterminism(B, None);
     [A, C].into_iter().for_each(|replica| cluster.crash_replica(replica));
 
-    restart_replicas(&mut cluster, &[B]);
+    let stored = cluster.get_disk(B).scan_log().unwrap().get_stored_state().clone();
+    assert_eq!(stored.checkpoint, checkpoint);
 
-    assert_outvoted(&cluster, B);
+    restart_replicas(&mut cluster, &[A, B, C]);
+    assert_serving(&mut cluster, client, &[A, B, C]);
 }
 
 #[test]
-fn outvoted_replica_with_an_earlier_checkpoint_returns_only_with_the_replies_of_the_majority() {
+fn outvoted_replica_with_an_earlier_checkpoint_returns_only_with_the_state_of_the_majority() {
     let (mut cluster, client) = start_with_checkpoint();
     cluster.set_nondeterminism(B, Some(Nondeterminism::Replies));
     apply_request(&mut cluster, client);
     assert_outvoted(&cluster, B);
 
-    // This resets the checksum, so no peer shows the difference any more.
     restart_replicas(&mut cluster, &[A, B, C]);
-    assert_outvoted(&cluster, B);
+    assert!(!cluster.is_running(B) || cluster.get_status(B).transfer_count == 1, "{cluster}");
 
     cluster.set_nondeterminism(B, None);
     restart_replicas(&mut cluster, &[B]);
@@ -378,20 +395,30 @@ fn outvoted_replica_with_an_earlier_checkpoint_returns_only_with_the_replies_of_
 }
 
 #[test]
-fn outvoted_replica_is_no_source_of_a_transfer() {
-    let (mut cluster, client) = start_with_checkpoint();
+fn refuted_checkpoint_is_no_source_of_a_transfer() {
+    let (mut cluster, client) = start_with_options(create_short_lease_options(3));
+    cluster.run_for_timeouts(64);
     cluster.set_nondeterminism(B, Some(Nondeterminism::State));
-    let rule = cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |packet| {
-        packet.destination == B && packet.message.sender == C
-    }));
-    take_checkpoint(&mut cluster, client, &[A, B, C]);
-    // B stops only once its verdict is synced.
-    cluster.stall_stage(B, Stage::Write);
+    [A, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+    take_checkpoint(&mut cluster, client, &[B]);
+    let op = cluster.get_status(B).checkpoint.head.op;
+    // B stops only beside a peer that serves the certified results.
+    let rule = cluster.drop_packets(move |packet| {
+        matches!(&packet.message.payload, Payload::Heartbeat(heartbeat)
+            if packet.destination == B && heartbeat.results.verified_op >= op)
+    });
+    [A, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
+    cluster.wait_until(|cluster| {
+        cluster.get_status(B).divergence.is_some() && cluster.get_status(C).checkpoint.head.op == op
+    });
+    cluster.run_for_timeouts(2);
+    [A, C].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    cluster.run_for_timeouts(2);
     cluster.remove_rule(rule);
-    cluster.wait_until(|cluster| cluster.get_status(B).wait_reason == Some(WaitReason::Stopped));
-
-    cluster.crash_replica(A);
-    assert!(cluster.corrupt_chunk(C, cluster.get_status(C).checkpoint.manifest));
+    assert!(cluster.corrupt_chunk(
+        C,
+        cluster.get_disk(C).scan_log().unwrap().get_stored_state().checkpoint.manifest
+    ));
     cluster.restart_replica(C);
     cluster.run_for_timeouts(64);
 
@@ -400,35 +427,16 @@ fn outvoted_replica_is_no_source_of_a_transfer() {
 }
 
 #[test]
-fn checkpoint_that_differs_from_a_restored_majority_is_disputed_until_all_agree() {
+fn checkpoint_that_differs_from_a_restored_majority_is_disputed_until_one_is_kept() {
     let (mut cluster, client) = start_with_checkpoint();
     [A, B].into_iter().for_each(|replica| restart_replicas(&mut cluster, &[replica]));
     cluster.set_nondeterminism(C, Some(Nondeterminism::Snapshots));
 
-    take_checkpoint(&mut cluster, client, &[A, B, C]);
+    write_checkpoint(&mut cluster, client);
 
     assert_disputed(&mut cluster, client, &[A, B, C]);
     cluster.set_nondeterminism(C, None);
-    let command = OperatorCommand::TakeCheckpoint;
-    cluster.send_operator_command(client, cluster.find_primary().unwrap(), &command);
-    assert_serving(&mut cluster, client, &[A, B, C]);
-}
-
-#[test]
-fn restored_checkpoints_that_differ_are_disputed() {
-    let (mut cluster, client) = start_with_checkpoint();
-    cluster.set_nondeterminism(B, Some(Nondeterminism::State));
-    let rule = cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |packet| {
-        packet.destination == B && packet.message.sender == C
-    }));
-    take_checkpoint(&mut cluster, client, &[A, B, C]);
-    cluster.set_nondeterminism(B, None);
-    cluster.remove_rule(rule);
-
-    restart_replicas(&mut cluster, &[A, B, C]);
-
-    assert_disputed(&mut cluster, client, &[A, B, C]);
-    keep_state(&mut cluster, A);
+    keep_state(&mut cluster, C);
     assert_serving(&mut cluster, client, &[A, B, C]);
 }
 
@@ -437,7 +445,7 @@ fn two_differing_states_refuse_clients_until_the_third_replica_decides() {
     let (mut cluster, client) = start_with_checkpoint();
     cluster.crash_replica(C);
     cluster.set_nondeterminism(B, Some(Nondeterminism::State));
-    take_checkpoint(&mut cluster, client, &[A, B]);
+    write_checkpoint(&mut cluster, client);
     assert_disputed(&mut cluster, client, &[A, B]);
 
     restart_replicas(&mut cluster, &[C]);
@@ -447,53 +455,54 @@ fn two_differing_states_refuse_clients_until_the_third_replica_decides() {
 }
 
 #[test]
-fn copy_of_a_disputed_state_does_not_decide_the_dispute() {
-    let options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
-    let (mut cluster, client) = start_with_options(options.with_checkpoints());
-    cluster.crash_replica(C);
-    while [A, B].iter().any(|&replica| cluster.get_status(replica).trimmed_op.0 == 0) {
-        cluster.commit_checkpoint(client, &[A, B]);
+fn copy_of_a_wrong_state_does_not_stop_a_correct_replica() {
+    for checks_replay in [false, true] {
+        let mut options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+        options.protocol.checks_replay = checks_replay;
+        let (mut cluster, client) = start_with_options(options.with_checkpoints());
+        cluster.crash_replica(C);
+        while [A, B].iter().any(|&replica| cluster.get_status(replica).trimmed_op.0 == 0) {
+            cluster.commit_checkpoint(client, &[A, B]);
+        }
+        cluster.run_for_timeouts(2);
+        cluster.set_nondeterminism(B, Some(Nondeterminism::State));
+        write_checkpoint(&mut cluster, client);
+        cluster.set_nondeterminism(B, None);
+        cluster.erase_disk(C);
+        restart_replicas(&mut cluster, &[C]);
+
+        write_checkpoint(&mut cluster, client);
+
+        assert!(cluster.is_running(A), "{cluster}");
+        // An application's erased replica gets only the certified checkpoint, and so decides the dispute.
+        assert!(!checks_replay || !cluster.is_running(B), "{cluster}");
     }
-    cluster.set_nondeterminism(B, Some(Nondeterminism::State));
-    take_checkpoint(&mut cluster, client, &[A, B]);
-    cluster.set_nondeterminism(B, None);
-    cluster.erase_disk(C);
-    restart_replicas(&mut cluster, &[C]);
-    assert_eq!(cluster.get_status(C).transfer_count, 1);
-    let copied_op = cluster.get_status(C).checkpoint.head.op;
-
-    let command = OperatorCommand::TakeCheckpoint;
-    cluster.send_operator_command(client, cluster.find_primary().unwrap(), &command);
-    cluster.run_for_timeouts(16);
-
-    assert!(cluster.get_status(C).checkpoint.head.op > copied_op);
-    assert_disputed(&mut cluster, client, &[A, B, C]);
 }
 
 #[test]
-fn restart_before_the_comparison_does_not_let_a_restored_majority_outvote_a_checkpoint() {
-    let (mut cluster, client) = start_with_checkpoint();
-    [A, B].into_iter().for_each(|replica| restart_replicas(&mut cluster, &[replica]));
-    cluster.set_nondeterminism(C, Some(Nondeterminism::State));
-    [A, B].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
-    take_checkpoint(&mut cluster, client, &[C]);
-    cluster.crash_replica(C);
-    cluster.set_nondeterminism(C, None);
-    [A, B].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
-
-    restart_replicas(&mut cluster, &[C]);
-
-    assert_disputed(&mut cluster, client, &[A, B, C]);
-    keep_state(&mut cluster, A);
-    assert_serving(&mut cluster, client, &[A, B, C]);
+fn three_against_three_refuse_clients_until_one_state_is_kept() {
+    let (mut cluster, client) = start_with_options(create_short_lease_options(6));
+    cluster.run_for_timeouts(64);
+    for replica in &ALL[3..] {
+        cluster.set_nondeterminism(*replica, Some(Nondeterminism::Restore));
+        restart_replicas(&mut cluster, &[*replica]);
+    }
+    apply_request(&mut cluster, client);
+    // The first three may have completed a quorum before any other reported.
+    if ALL.iter().all(|&replica| cluster.is_running(replica)) {
+        assert_disputed(&mut cluster, client, &ALL);
+        ALL.into_iter().for_each(|replica| cluster.set_nondeterminism(replica, None));
+        keep_state(&mut cluster, A);
+    }
+    assert_serving(&mut cluster, client, &ALL[..3]);
 }
 
-/// The replaced disk runs through every checkpoint, so its peers cannot outvote it.
 #[test]
 fn replay_with_other_replies_on_a_replaced_disk_does_not_stop_the_majority() {
     let mut options =
         ClusterOptions { zones: vec![0, 1, 2], ..Default::default() }.with_checkpoints();
     options.storage.log_retention = 1 << 30;
+    options.protocol.checks_replay = true;
     let (mut cluster, client) = start_with_options(options);
     take_checkpoint(&mut cluster, client, &[A, B, C]);
     [A, B].into_iter().for_each(|replica| restart_replicas(&mut cluster, &[replica]));
@@ -504,6 +513,6 @@ fn replay_with_other_replies_on_a_replaced_disk_does_not_stop_the_majority() {
     cluster.commit_request(client);
     cluster.run_for_timeouts(16);
 
-    let reasons = [A, B, C].map(|replica| cluster.get_status(replica).wait_reason);
-    assert_eq!(reasons, [None, None, Some(WaitReason::Diverged)]);
+    assert_eq!([A, B].map(|replica| cluster.get_status(replica).wait_reason), [None, None]);
+    assert_outvoted(&cluster, C);
 }

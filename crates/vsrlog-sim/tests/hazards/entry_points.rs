@@ -247,12 +247,13 @@ fn distant_entry_point_does_not_count_as_slow() {
 
 #[test]
 fn overload_of_backlogged_entry_points_excludes_none() {
-    assert_eq!(run_overload(true), 0);
+    assert_eq!(run_overload(true, 1), 0);
 }
 
 #[test]
 fn overload_leaves_a_majority_of_the_entry_points_and_moves_no_client_back_and_forth() {
-    assert!(run_overload(false) > 0);
+    // About half of the schedules exclude an entry point.
+    assert!((1..=8).map(|seed| run_overload(false, seed)).sum::<u64>() > 0);
 }
 
 #[test]
@@ -315,12 +316,13 @@ fn overload_shortens_the_hold_time_of_an_excluded_entry_point() {
 
 /// Overloads the state machines, checks the recommendations and the clients' moves, and returns the number of
 /// exclusions. The requests exceed what an entry point admits only if `is_backlogged`.
-fn run_overload(is_backlogged: bool) -> u64 {
+fn run_overload(is_backlogged: bool, seed: u64) -> u64 {
     let mut protocol = configure_single_entry_ranges();
     if !is_backlogged {
         protocol.max_range_bytes = ProtocolConfig::default().max_range_bytes;
     }
-    let (mut cluster, _) = start_with_protocol(protocol);
+    let (mut cluster, _) =
+        start_with_options(ClusterOptions { protocol, seed, ..Default::default() });
     let clients = ALL.map(|replica| add_settled_client(&mut cluster, replica));
     for (replica, factor) in ALL.into_iter().zip([400, 410, 420, 430, 440, 450]) {
         cluster.slow_stage(replica, Stage::Apply, factor);

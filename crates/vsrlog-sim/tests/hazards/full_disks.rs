@@ -411,7 +411,8 @@ fn full_backup_follows_the_deletion_of_a_single_peer_only_with_verified_logic() 
             options.protocol.has_verified_logic = has_verified_logic;
         });
         // The records of these small requests exceed the reserve.
-        cluster.commit_requests(client, 800);
+        let calls: Vec<_> = (0..800).map(|_| cluster.submit_request(client)).collect();
+        calls.into_iter().for_each(|call| _ = cluster.wait_for_reply(call));
         let checkpoint = cluster.get_status(C).checkpoint;
         cluster.stall_stage(C, Stage::Checkpoint);
         request_checkpoint(&mut cluster);

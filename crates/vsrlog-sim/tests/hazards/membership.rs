@@ -515,11 +515,12 @@ fn log_of_a_standby_does_not_make_voters_propose_views_that_cannot_start() {
 
 #[test]
 fn voters_report_a_divergence_although_most_members_are_down() {
-    let (mut cluster, client) = start_with_standbys();
+    let (mut cluster, client) = start_with_options(crate::replay::create_options(6));
+    (3..6).rev().for_each(|count| cluster.commit_membership(&ALL[..count], &ALL[count..]));
     [C, D, E, F].into_iter().for_each(|replica| cluster.crash_replica(replica));
     cluster.set_nondeterminism(B, Some(Nondeterminism::Replies));
 
-    cluster.commit_request(client);
+    cluster.submit_request(client);
 
     cluster
         .wait_until(|cluster| [A, B].iter().all(|&id| cluster.get_status(id).divergence.is_some()));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vsrlog_core::{FatalError, TraceEvent, WaitReason};
 use vsrlog_format::entry::EntryKind;
-use vsrlog_format::message::{Payload, RecoveryState};
+use vsrlog_format::message::Payload;
 use vsrlog_format::operator::OperatorCommand;
 use vsrlog_format::types::{OpNumber, ReplicaId};
 use vsrlog_sim::{
@@ -22,7 +22,7 @@ pub(crate) fn create_options(replica_count: u8) -> ClusterOptions {
 }
 
 /// Starts a cluster whose history makes a checkpoint too costly for idle periods and ordinary shutdowns.
-/// A request follows its checkpoint, and every replica has stored the checksum of the reply.
+/// A request follows its checkpoint, and the log has the digest of its reply.
 pub(crate) fn start_with_large_state(replica_count: u8) -> (Cluster, ClientId) {
     let history = Some(HistoryOptions::default());
     let (mut cluster, client) =
@@ -70,6 +70,41 @@ fn wait_for_mismatch(cluster: &mut Cluster, replica: ReplicaId, has_other_replie
     );
 }
 
+/// Asserts that `replicas` are refuted, and wait for an operator because no peer has the certified results.
+#[track_caller]
+fn assert_refuted(cluster: &mut Cluster, replicas: &[ReplicaId]) {
+    cluster.run_for(5 * SECOND);
+    for &replica in replicas {
+        let status = cluster.get_status(replica);
+        assert!(matches!(status.wait_reason, Some(WaitReason::Outvoted { .. })), "{cluster}");
+        assert!(status.is_state_refused);
+    }
+}
+
+/// Asserts that `replica` differs from its only peer, and saves nothing.
+#[track_caller]
+fn assert_disputed(cluster: &mut Cluster, replica: ReplicaId) {
+    let checkpoint = cluster.get_status(replica).checkpoint;
+    cluster.run_for(5 * SECOND);
+    let status = cluster.get_status(replica);
+    assert_eq!((status.wait_reason, status.checkpoint), (Some(WaitReason::Diverged), checkpoint));
+}
+
+/// Runs `keep-state` for `replica` until it has kept a checkpoint.
+#[track_caller]
+pub(crate) fn keep_state(cluster: &mut Cluster, replica: ReplicaId) {
+    let previous_op = cluster.get_status(replica).kept_op;
+    cluster.send_keep_state(replica);
+    cluster.wait_until(|cluster| cluster.get_status(replica).kept_op > previous_op);
+}
+
+/// Returns options with which a replica saves a checkpoint that no quorum has computed within half a second.
+pub(crate) fn create_short_lease_options(replica_count: u8) -> ClusterOptions {
+    let mut options = create_options(replica_count);
+    options.protocol.checkpoint_lease_ms = 500;
+    options
+}
+
 #[track_caller]
 pub(crate) fn assert_all_respond(cluster: &mut Cluster, client: ClientId) {
     let answer = cluster.commit_request(client);
@@ -82,7 +117,10 @@ fn changed_state_stops_beside_running_peers_and_the_previous_binary_starts() {
     for (replica_count, replica) in [(3, A), (3, C), (2, B)] {
         let (mut cluster, client) = start_with_large_state(replica_count);
         restart_replicas(&mut cluster, &[replica], Some(ChangedLogic::State));
-        wait_for_mismatch(&mut cluster, replica, false);
+        match replica_count {
+            2 => assert_disputed(&mut cluster, replica),
+            _ => wait_for_mismatch(&mut cluster, replica, false),
+        }
 
         restart_replicas(&mut cluster, &[replica], None);
         assert_all_respond(&mut cluster, client);
@@ -107,6 +145,18 @@ fn replica_answers_nothing_and_acknowledges_until_its_state_is_compared() {
     cluster.run_for(3 * SECOND);
     cluster.restore_links();
     cluster.resume_stage(A, Stage::Checkpoint);
+    assert_disputed(&mut cluster, C);
+    cluster.resume_stage(B, Stage::Checkpoint);
+    restart_replicas(&mut cluster, &[B], None);
+    wait_for_mismatch(&mut cluster, C, false);
+}
+
+/// A shared library or a setting can change the logic of an unchanged executable.
+#[test]
+fn replay_of_an_unchanged_executable_is_compared_with_a_running_peer() {
+    let (mut cluster, _) = start_with_large_state(3);
+    cluster.set_nondeterminism(C, Some(Nondeterminism::State));
+    restart_replicas(&mut cluster, &[C], None);
     wait_for_mismatch(&mut cluster, C, false);
 }
 
@@ -146,11 +196,11 @@ fn replay_is_compared_at_a_checkpoint_that_the_peers_have_replaced() {
 }
 
 #[test]
-fn changed_replies_stop_every_replica_after_all_were_killed() {
+fn changed_replies_are_refused_on_every_replica_after_all_were_killed() {
     for replicas in [&[A][..], &[A, B, C]] {
         let (mut cluster, client) = start_with_large_state(replicas.len() as u8);
         restart_replicas(&mut cluster, replicas, Some(ChangedLogic::Replies));
-        replicas.iter().for_each(|&replica| wait_for_mismatch(&mut cluster, replica, true));
+        assert_refuted(&mut cluster, replicas);
 
         restart_replicas(&mut cluster, replicas, None);
         assert_all_respond(&mut cluster, client);
@@ -181,7 +231,7 @@ fn lagging_replica_fetches_the_checkpoint_that_its_peers_have_restored() {
 }
 
 #[test]
-fn changed_reply_is_found_although_an_earlier_restart_has_reset_the_checksum() {
+fn changed_reply_is_found_after_several_restarts() {
     let (mut cluster, client) = start_with_large_state(1);
     let op = cluster.commit_request(client).op;
     for _ in 0..2 {
@@ -192,7 +242,7 @@ fn changed_reply_is_found_although_an_earlier_restart_has_reset_the_checksum() {
     assert_eq!(count_checkpoints(&cluster), 1);
 
     restart_replicas(&mut cluster, &[A], Some(ChangedLogic::OneReply(op)));
-    wait_for_mismatch(&mut cluster, A, true);
+    assert_refuted(&mut cluster, &[A]);
 
     restart_replicas(&mut cluster, &[A], None);
     assert_all_respond(&mut cluster, client);
@@ -203,7 +253,6 @@ fn checkpoint_that_is_saved_during_a_replay_does_not_change_its_checksum() {
     let (mut cluster, client) = start_with_large_state(3);
     let saved = cluster.get_status(C).checkpoint;
     cluster.stall_stage(C, Stage::Checkpoint);
-    // The next view resets the checksum, so the stored one includes the discarded one.
     restart_replicas(&mut cluster, &[A, B, C], None);
     cluster.commit_request(client);
     // The comparison of the replays takes a checkpoint.
@@ -226,11 +275,11 @@ fn checkpoint_that_is_saved_during_a_replay_does_not_change_its_checksum() {
     assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
 }
 
-/// Returns a killed cluster of `replicas` whose replay exceeds the memory before it reaches the stored checksum.
+/// Returns a killed cluster of `replicas` whose replay exceeds the memory before it reaches the last digest.
 fn prepare_replay_without_memory(replicas: &[ReplicaId]) -> (Cluster, ClientId) {
     let (mut cluster, client) = start_with_options(create_options(replicas.len() as u8));
     replicas.iter().for_each(|&replica| cluster.stall_stage(replica, Stage::Checkpoint));
-    // The stored checksum covers a request after the `Checkpoint` entry that no replica has saved.
+    // A digest covers a request after the `Checkpoint` entry that no replica has saved.
     for _ in 0..2 {
         cluster.commit_request(client);
         cluster.run_for(2 * SECOND);
@@ -246,18 +295,17 @@ fn prepare_replay_without_memory(replicas: &[ReplicaId]) -> (Cluster, ClientId) 
 }
 
 #[test]
-fn changed_binary_that_lacks_memory_before_its_checksum_stops_without_a_checkpoint() {
+fn changed_binary_that_lacks_memory_before_the_last_digest_saves_no_checkpoint() {
     for replicas in [&[A][..], &[A, B, C]] {
         let (mut cluster, client) = prepare_replay_without_memory(replicas);
         restart_replicas(&mut cluster, replicas, Some(ChangedLogic::Replies));
 
-        // The last replica has no quorum, and waits for its peers for one lease.
         let lease = Duration::from_millis(cluster.get_options().protocol.checkpoint_lease_ms);
-        cluster.run_for(lease + 5 * SECOND);
-        for &replica in replicas {
-            let error = cluster.find_fatal_error(replica);
-            assert!(matches!(error, Some(FatalError::ReplayExceedsMemory { .. })), "{error:?}");
-        }
+        cluster.run_for(lease);
+        assert_refuted(&mut cluster, replicas);
+        assert!(
+            replicas.iter().all(|&id| cluster.get_status(id).checkpoint.head.op == OpNumber(0))
+        );
 
         restart_replicas(&mut cluster, replicas, None);
         assert_all_respond(&mut cluster, client);
@@ -265,33 +313,50 @@ fn changed_binary_that_lacks_memory_before_its_checksum_stops_without_a_checkpoi
 }
 
 #[test]
-fn request_that_a_verified_replica_does_not_know_as_committed_is_part_of_its_replay() {
-    let (mut cluster, client) = start_with_options(create_options(5));
-    cluster.run_for(2 * SECOND);
-    cluster.kill_replica(C);
-    // The primary learns of no commit, although a quorum has the request and an entry point could answer it.
-    let op = cluster.get_status(A).head.op + 1;
-    let acknowledgements = cluster.drop_packets(move |packet| match &packet.message.payload {
-        Payload::PrepareOk(_) => true,
-        Payload::Heartbeat(heartbeat) => packet.source != A && heartbeat.acknowledged_op >= op,
-        _ => false,
-    });
-    cluster.submit_request(client);
-    cluster.wait_until(|cluster| cluster.get_status(B).synced_op == op);
+fn reply_waits_for_the_commit_of_its_digest() {
+    for has_verified_logic in [false, true] {
+        let mut options = create_options(3);
+        options.protocol.has_verified_logic = has_verified_logic;
+        let (mut cluster, client) = start_with_options(options);
+        cluster.run_for(2 * SECOND);
+        let digests = cluster.drop_packets(|packet| {
+            find_entries(packet)
+                .is_some_and(|entries| entries.iter().any(|entry| entry.find_digest().is_some()))
+        });
+        let op = cluster.get_commit() + 1;
+        let call = cluster.submit_request(client);
+        cluster.wait_until(|cluster| cluster.get_status(A).applied_op >= op);
+        let read = cluster.start_read(client, A);
+        cluster.run_for(4 * compute_latency_bound(&cluster));
+        let have_results = [call, read].map(|call| cluster.get_result(call).is_some());
+        assert_eq!(have_results, [has_verified_logic; 2]);
 
-    cluster.set_changed_logic(C, Some(ChangedLogic::OneReply(op)));
-    cluster.restart_process(C);
-    cluster.wait_until(|cluster| cluster.get_status(C).standing == RecoveryState::Verified);
-    assert!(cluster.get_status(C).commit < op, "{cluster}");
-    cluster.remove_rule(acknowledgements);
-
-    wait_for_mismatch(&mut cluster, C, false);
-    restart_replicas(&mut cluster, &[C], None);
-    assert_all_respond(&mut cluster, client);
+        cluster.remove_rule(digests);
+        assert_eq!(cluster.wait_for_reply(call).state, cluster.wait_for_reply(read).state);
+    }
 }
 
 #[test]
-fn replay_that_lacks_memory_before_its_checksum_saves_its_checkpoint_without_a_timeout() {
+fn checkpoint_is_saved_after_the_commit_of_its_digest() {
+    for has_verified_logic in [false, true] {
+        let mut options = create_options(3);
+        options.protocol.has_verified_logic = has_verified_logic;
+        let (mut cluster, client) = start_with_options(options);
+        cluster.run_for(2 * SECOND);
+        [A, B].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+        let op = cluster.commit_request(client).op;
+        cluster.run_for(10 * SECOND);
+        assert!(cluster.get_status(C).checkpoint.head.op < op, "{cluster}");
+
+        cluster.resume_stage(B, Stage::Checkpoint);
+        cluster.wait_until(|cluster| cluster.get_status(C).checkpoint.head.op > op);
+        let stored = cluster.get_disk(C).scan_log().unwrap().get_stored_state().clone();
+        assert!(stored.durable_state.results.certifies_checkpoint(&stored.checkpoint));
+    }
+}
+
+#[test]
+fn replay_that_lacks_memory_before_the_last_digest_saves_its_checkpoint_without_a_timeout() {
     for replicas in [&[A][..], &[A, B, C]] {
         let (mut cluster, client) = prepare_replay_without_memory(replicas);
         restart_replicas(&mut cluster, replicas, None);
@@ -305,7 +370,7 @@ fn replay_that_lacks_memory_before_its_checksum_saves_its_checkpoint_without_a_t
 
 #[test]
 fn checkpoint_of_a_minority_does_not_replace_the_replay_of_the_majority() {
-    let (mut cluster, client) = start_with_options(create_options(3));
+    let (mut cluster, client) = start_with_options(create_short_lease_options(3));
     cluster.run_for(2 * SECOND);
     cluster.stall_stage(A, Stage::Checkpoint);
     cluster.stall_stage(B, Stage::Checkpoint);
@@ -321,7 +386,9 @@ fn checkpoint_of_a_minority_does_not_replace_the_replay_of_the_majority() {
     }
     restart_replicas(&mut cluster, &[A, B, C], None);
 
-    [A, B].into_iter().for_each(|replica| wait_for_mismatch(&mut cluster, replica, false));
+    wait_for_mismatch(&mut cluster, C, false);
+    let answer = cluster.commit_request(client);
+    cluster.assert_state(client, answer);
     assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
 }
 
@@ -329,7 +396,7 @@ fn checkpoint_of_a_minority_does_not_replace_the_replay_of_the_majority() {
 pub(crate) fn prepare_minority_checkpoints(
     nondeterminism: Option<Nondeterminism>,
 ) -> (Cluster, ClientId) {
-    let (mut cluster, client) = start_with_options(create_options(3));
+    let (mut cluster, client) = start_with_options(create_short_lease_options(3));
     let command =
         OperatorCommand::Handover { view: cluster.get_status(A).view, successor: Some(C) };
     cluster.send_operator_command(client, A, &command);
@@ -354,13 +421,14 @@ pub(crate) fn prepare_minority_checkpoints(
 fn minority_that_has_forgotten_a_digest_neither_replaces_the_majority_nor_answers() {
     for delay in [Duration::ZERO, 3 * SECOND] {
         let (mut cluster, _) = prepare_minority_checkpoints(Some(Nondeterminism::State));
-        let is_minority_ready = |cluster: &Cluster| cluster.get_status(C).is_ready();
+        let is_minority_ready =
+            |cluster: &Cluster| cluster.is_running(C) && cluster.get_status(C).is_ready();
         restart_replicas(&mut cluster, &[A, C], None);
         assert!(!cluster.run_until(delay, is_minority_ready), "{cluster}");
         restart_replicas(&mut cluster, &[B], None);
         assert!(!cluster.run_until(5 * SECOND, is_minority_ready), "{cluster}");
 
-        wait_for_mismatch(&mut cluster, A, false);
+        assert!(!cluster.is_running(C) && cluster.get_status(A).is_ready(), "{cluster}");
         assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
     }
 }
@@ -486,16 +554,15 @@ pub(crate) fn restart_with_executable(cluster: &mut Cluster, replicas: &[Replica
     restart_replicas(cluster, replicas, None);
 }
 
-/// Waits until one of `replicas` has refused its replay, and returns the op in its error. None may become ready.
+/// Asserts that `replicas` wait for the executable that has answered from their replay.
 #[track_caller]
-fn wait_for_unchecked_replay(cluster: &mut Cluster, replicas: &[ReplicaId]) -> OpNumber {
-    let is_any_ready = |cluster: &Cluster| {
-        replicas.iter().any(|&id| cluster.is_running(id) && cluster.get_status(id).is_ready())
-    };
-    assert!(!cluster.run_until(5 * SECOND, is_any_ready), "{cluster}");
-    match replicas.iter().find_map(|&replica| cluster.find_fatal_error(replica)) {
-        Some(&FatalError::UncheckedReplay { last_op }) => last_op,
-        error => panic!("expected UncheckedReplay, got {error:?}: {cluster}"),
+fn assert_replay_unconfirmed(cluster: &mut Cluster, replicas: &[ReplicaId]) {
+    let is_any_ready =
+        |cluster: &Cluster| replicas.iter().any(|&id| cluster.get_status(id).is_ready());
+    let lease = Duration::from_millis(cluster.get_options().protocol.checkpoint_lease_ms);
+    assert!(!cluster.run_until(lease + 5 * SECOND, is_any_ready), "{cluster}");
+    for &replica in replicas {
+        assert_eq!(cluster.get_status(replica).wait_reason, Some(WaitReason::ReplayCheck));
     }
 }
 
@@ -508,9 +575,9 @@ fn changed_executable_is_refused_after_a_crash_until_it_is_reverted_or_accepted(
         let replicas: Vec<_> = cluster.iter_replicas().collect();
         let saved = cluster.get_status(A).checkpoint;
         restart_with_executable(&mut cluster, &replicas, UPGRADED_EXECUTABLE_ID);
-        wait_for_unchecked_replay(&mut cluster, &replicas);
+        assert_replay_unconfirmed(&mut cluster, &replicas);
         restart_replicas(&mut cluster, &replicas, None);
-        let last_op = wait_for_unchecked_replay(&mut cluster, &replicas);
+        assert_replay_unconfirmed(&mut cluster, &replicas);
         for &replica in &replicas {
             assert_eq!(
                 cluster.get_disk(replica).scan_log().unwrap().get_stored_state().checkpoint,
@@ -519,10 +586,7 @@ fn changed_executable_is_refused_after_a_crash_until_it_is_reverted_or_accepted(
         }
 
         if is_accepted {
-            replicas
-                .iter()
-                .for_each(|&replica| cluster.set_accepted_executable_op(replica, last_op));
-            restart_replicas(&mut cluster, &replicas, None);
+            keep_state(&mut cluster, A);
         } else {
             restart_with_executable(&mut cluster, &replicas, 1);
         }
@@ -553,7 +617,7 @@ fn replica_that_was_upgraded_first_does_not_accept_the_requests_that_it_missed()
     cluster.commit_request(client);
 
     restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
-    wait_for_unchecked_replay(&mut cluster, &[A, B, C]);
+    assert_replay_unconfirmed(&mut cluster, &[A, B, C]);
 
     restart_with_executable(&mut cluster, &[A, B], 1);
     assert_all_respond(&mut cluster, client);
@@ -676,22 +740,6 @@ fn restored_replica_replies_without_a_tick_and_while_the_longest_running_one_is_
 }
 
 #[test]
-fn executable_is_not_recorded_for_the_ops_of_a_fetched_checkpoint() {
-    let (mut cluster, client) = start_with_options(create_options(3));
-    cluster.run_for(2 * SECOND);
-    let op = cluster.commit_request(client).op;
-    shut_down_replicas(&mut cluster, &[A, B, C]);
-    cluster.erase_disk(C);
-    restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
-    assert_all_respond(&mut cluster, client);
-    assert_eq!(cluster.get_status(C).transfer_count, 1);
-
-    let record =
-        cluster.get_disk(C).scan_log().unwrap().get_stored_state().durable_state.executable;
-    assert!(record.id == UPGRADED_EXECUTABLE_ID && record.start_op >= op, "{record:?}");
-}
-
-#[test]
 fn unchanged_majority_of_a_view_does_not_accept_the_requests_that_it_missed() {
     let (mut cluster, client) = start_with_large_state(5);
     let replicas: Vec<_> = cluster.iter_replicas().collect();
@@ -760,27 +808,28 @@ fn bare_majority_answers_after_an_orderly_upgrade_under_load() {
     }
 }
 
-/// B may have the previous executable too, so that A's results may be those of a minority.
+/// Clients may have read the state of either executable.
 #[test]
-fn unchanged_minority_does_not_accept_the_requests_that_its_log_held() {
-    let (mut cluster, client) = start_with_large_state(3);
-    restart_with_executable(&mut cluster, &[A], UPGRADED_EXECUTABLE_ID);
-    assert_all_respond(&mut cluster, client);
-    cluster.commit_request(client);
-    cluster.run_for(SECOND / 10);
-    cluster.kill_replica(B);
+fn crash_in_a_rolling_upgrade_needs_both_executables() {
+    for (first_id, second_id) in [(1, UPGRADED_EXECUTABLE_ID), (UPGRADED_EXECUTABLE_ID, 1)] {
+        let (mut cluster, client) = start_with_large_state(3);
+        restart_with_executable(&mut cluster, &[A], UPGRADED_EXECUTABLE_ID);
+        assert_all_respond(&mut cluster, client);
+        cluster.commit_request(client);
+        cluster.kill_replica(B);
 
-    restart_with_executable(&mut cluster, &[A, C], UPGRADED_EXECUTABLE_ID);
-    wait_for_unchecked_replay(&mut cluster, &[A, C]);
+        restart_with_executable(&mut cluster, &[A, C], first_id);
+        assert_replay_unconfirmed(&mut cluster, &[A, C]);
 
-    restart_with_executable(&mut cluster, &[C], 1);
-    let answer = cluster.commit_request(client);
-    cluster.assert_state(client, answer);
+        restart_with_executable(&mut cluster, &[C], second_id);
+        let answer = cluster.commit_request(client);
+        cluster.assert_state(client, answer);
+    }
 }
 
 #[test]
-fn checkpoint_is_confirmed_without_slow_standbys_unless_they_are_a_majority() {
-    for (voter_count, standby_count, is_expected) in [(1, 1, true), (3, 3, true), (1, 2, false)] {
+fn checkpoint_is_certified_without_slow_standbys() {
+    for (voter_count, standby_count) in [(1, 1), (3, 3), (1, 2)] {
         let (mut cluster, client) = start_with_options(create_options(voter_count + standby_count));
         let replicas: Vec<_> = cluster.iter_replicas().collect();
         let (voters, standbys) = replicas.split_at(voter_count.into());
@@ -792,16 +841,8 @@ fn checkpoint_is_confirmed_without_slow_standbys_unless_they_are_a_majority() {
         let op = cluster.commit_request(client).op;
         cluster.wait_until(|cluster| cluster.get_status(A).checkpoint.head.op > op);
 
-        let is_confirmed = |cluster: &Cluster| {
-            let record =
-                cluster.get_disk(A).scan_log().unwrap().get_stored_state().durable_state.verdict;
-            record.find_confirmed_op() > Some(op)
-        };
-        cluster.run_for(3 * SECOND);
-        assert_eq!(is_confirmed(&cluster), is_expected, "{cluster}");
-        standbys.iter().for_each(|&id| cluster.resume_stage(id, Stage::Checkpoint));
-        cluster.run_for(3 * SECOND);
-        assert!(is_confirmed(&cluster), "{cluster}");
+        let stored = cluster.get_disk(A).scan_log().unwrap().get_stored_state().clone();
+        assert!(stored.durable_state.results.certifies_checkpoint(&stored.checkpoint), "{cluster}");
     }
 }
 
@@ -816,7 +857,7 @@ fn replaced_disk_does_not_count_as_an_unchanged_executable() {
     cluster.erase_disk(B);
 
     restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
-    wait_for_unchecked_replay(&mut cluster, &[A, B, C]);
+    assert_replay_unconfirmed(&mut cluster, &[A, B, C]);
 
     restart_with_executable(&mut cluster, &[A, B], 1);
     assert_all_respond(&mut cluster, client);

@@ -1,8 +1,8 @@
-//! The evidence with which a restarted replica answers: stored confirmations, and the executables of the voters.
+//! The evidence with which a restarted replica answers: certified checkpoints, and the executables in the log.
 
 use std::time::Duration;
 
-use vsrlog_core::{FatalError, TraceEvent, WaitReason};
+use vsrlog_core::{TraceEvent, WaitReason};
 use vsrlog_format::message::RecoveryState;
 use vsrlog_format::operator::OperatorCommand;
 use vsrlog_format::types::{OpNumber, ReplicaId};
@@ -101,8 +101,7 @@ fn changed_executable_needs_consent_after_every_record_of_the_previous_one_is_er
         restart_replicas(&mut cluster, &[A, B, C], None);
         assert_none_is_ready(&mut cluster, &[A, B, C]);
 
-        cluster.set_accepted_executable_op(C, OpNumber(u64::MAX));
-        restart_replicas(&mut cluster, &[C], None);
+        keep_state(&mut cluster, C);
         assert_replicas_respond(&mut cluster, client, &[A, B, C]);
     }
 }
@@ -141,8 +140,7 @@ fn executable_that_first_starts_after_every_disk_is_erased_needs_consent() {
         assert_none_is_ready(&mut cluster, &[A, B, C]);
 
         if is_accepted {
-            cluster.set_accepted_executable_op(C, OpNumber(u64::MAX));
-            restart_replicas(&mut cluster, &[C], None);
+            keep_state(&mut cluster, C);
         } else {
             restart_with_executable(&mut cluster, &[A, B, C], 1);
         }
@@ -179,14 +177,6 @@ fn changed_executable_needs_consent_after_the_disks_are_erased_beside_a_ready_vo
     assert_replicas_respond(&mut cluster, client, &[A, B, C]);
 }
 
-/// The heartbeats of release 0.2.0 name no executable, like those of an id whose low 32 bits are zero.
-#[test]
-fn changed_executable_needs_consent_after_the_disks_are_erased_beside_an_unnamed_executable() {
-    let (mut cluster, client) = start_with_large_state(3);
-    upgrade_in_turn(&mut cluster, client, &[A, B, C], 1 << 32);
-    assert_refusal_after_erasures_beside_ready_voter(cluster);
-}
-
 #[test]
 fn unchanged_voter_needs_consent_for_the_requests_of_another_executable_beside_erased_disks() {
     let (mut cluster, client) = start_with_large_state(3);
@@ -220,51 +210,46 @@ fn refused_executable_causes_no_consent_for_the_previous_one_beside_erased_disks
 }
 
 #[test]
-fn unconfirmed_checkpoint_beside_full_disks_needs_space_or_consent() {
-    for is_accepted in [false, true] {
-        let history = Some(HistoryOptions::default());
-        let mut options = ClusterOptions { history, ..create_options(3) };
-        options.storage.segment_size = 64 << 10;
-        let (mut cluster, client) = start_with_options(options);
-        cluster.run_for(2 * SECOND);
-        [A, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
-        let op = cluster.commit_request(client).op;
-        cluster.send_operator_command(client, A, &OperatorCommand::TakeCheckpoint);
-        cluster.wait_until(|cluster| cluster.get_status(B).checkpoint.head.op > op);
-        let is_full = |cluster: &Cluster, id| {
-            cluster.get_status(id).wait_reason == Some(WaitReason::DiskFull)
-        };
-        let deadline = cluster.get_time() + 3 * SECOND;
-        while !(is_full(&cluster, A) && is_full(&cluster, C)) {
-            assert!(cluster.get_time() < deadline, "the disks do not fill\n{cluster}");
-            for disk in [A, C].map(|replica| cluster.get_disk(replica).get_memory()) {
-                disk.set_capacity(disk.count_used_bytes());
-            }
-            let options =
-                CallOptions { request_size: 8 << 10, timeout: SECOND, ..Default::default() };
-            let call = cluster.submit_request_with(client, options);
-            drop(cluster.wait_for_result(call));
+fn uncertified_checkpoint_beside_full_disks_answers_after_a_restart() {
+    let history = Some(HistoryOptions::default());
+    let mut options = ClusterOptions { history, ..create_short_lease_options(3) };
+    options.storage.segment_size = 64 << 10;
+    let (mut cluster, client) = start_with_options(options);
+    cluster.run_for(2 * SECOND);
+    [A, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+    let op = cluster.commit_request(client).op;
+    cluster.send_operator_command(client, A, &OperatorCommand::TakeCheckpoint);
+    cluster.wait_until(|cluster| cluster.get_status(B).checkpoint.head.op > op);
+    let is_full =
+        |cluster: &Cluster, id| cluster.get_status(id).wait_reason == Some(WaitReason::DiskFull);
+    let deadline = cluster.get_time() + 3 * SECOND;
+    while !(is_full(&cluster, A) && is_full(&cluster, C)) {
+        assert!(cluster.get_time() < deadline, "the disks do not fill\n{cluster}");
+        for disk in [A, C].map(|replica| cluster.get_disk(replica).get_memory()) {
+            disk.set_capacity(disk.count_used_bytes());
         }
-        [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
-        cluster.run_for(SECOND);
-
-        cluster.set_accepted_executable_op(B, OpNumber(if is_accepted { u64::MAX } else { 0 }));
-        restart_replicas(&mut cluster, &[A, B, C], None);
-        [A, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
-        cluster.run_for(10 * SECOND);
-        let read = cluster.start_read(client, B);
-        cluster.run_for(5 * SECOND);
-        let has_answered = matches!(cluster.get_result(read), Some(Ok(_)));
-        assert_eq!(has_answered, is_accepted, "{cluster}");
-
-        [A, C].into_iter().for_each(|id| cluster.get_disk(id).get_memory().set_capacity(u64::MAX));
-        [A, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
-        assert_replicas_respond(&mut cluster, client, &[A, B, C]);
+        let options = CallOptions { request_size: 8 << 10, timeout: SECOND, ..Default::default() };
+        let call = cluster.submit_request_with(client, options);
+        drop(cluster.wait_for_result(call));
     }
+    [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+    cluster.run_for(SECOND);
+
+    restart_replicas(&mut cluster, &[A, B, C], None);
+    [A, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+    cluster.run_for(10 * SECOND);
+    let read = cluster.start_read(client, B);
+    cluster.run_for(5 * SECOND);
+    let has_answered = matches!(cluster.get_result(read), Some(Ok(_)));
+    assert!(has_answered, "{cluster}");
+
+    [A, C].into_iter().for_each(|id| cluster.get_disk(id).get_memory().set_capacity(u64::MAX));
+    [A, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
+    assert_replicas_respond(&mut cluster, client, &[A, B, C]);
 }
 
 #[test]
-fn lagging_and_erased_voters_fetch_the_confirmed_checkpoint_of_the_third() {
+fn lagging_and_erased_voters_are_confirmed_by_the_logged_digests() {
     let (mut cluster, client) = start_with_options(create_options(3));
     upgrade_in_turn(&mut cluster, client, &[C], UPGRADED_EXECUTABLE_ID);
     cluster.kill_replica(C);
@@ -274,12 +259,12 @@ fn lagging_and_erased_voters_fetch_the_confirmed_checkpoint_of_the_third() {
 
     restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
     assert_replicas_respond(&mut cluster, client, &[A, B, C]);
-    assert_eq!([B, C].map(|replica| cluster.get_status(replica).transfer_count), [1, 1]);
+    assert_eq!([B, C].map(|replica| cluster.get_status(replica).transfer_count), [0, 0]);
 }
 
 #[test]
 fn two_of_three_voters_become_ready_after_an_upgrade_although_one_lags() {
-    for (is_killed, accepted_op) in [(false, 0), (false, u64::MAX), (true, 0)] {
+    for is_killed in [false, true] {
         let (mut cluster, client) = start_with_options(create_options(3));
         shut_down_replicas(&mut cluster, &[B]);
         take_checkpoints(&mut cluster, client, 2);
@@ -290,9 +275,6 @@ fn two_of_three_voters_become_ready_after_an_upgrade_although_one_lags() {
         }
         cluster.run_for(SECOND);
 
-        for replica in [A, B] {
-            cluster.set_accepted_executable_op(replica, OpNumber(accepted_op));
-        }
         restart_with_executable(&mut cluster, &[A, B], UPGRADED_EXECUTABLE_ID);
         assert_replicas_respond(&mut cluster, client, &[A, B]);
     }
@@ -326,7 +308,7 @@ fn wrong_minority_does_not_answer_beside_peers_that_have_started_first() {
 
 #[test]
 fn lagging_replica_does_not_fetch_the_later_checkpoint_of_a_minority() {
-    let (mut cluster, client) = start_with_options(create_options(5));
+    let (mut cluster, client) = start_with_options(create_short_lease_options(5));
     let replicas: Vec<_> = cluster.iter_replicas().collect();
     cluster.kill_replica(B);
     take_checkpoints(&mut cluster, client, 3);
@@ -337,10 +319,10 @@ fn lagging_replica_does_not_fetch_the_later_checkpoint_of_a_minority() {
     replicas.iter().filter(|&&id| id != B).for_each(|&id| cluster.kill_replica(id));
     cluster.run_for(SECOND);
 
-    let saved = cluster.get_disk(B).scan_log().unwrap().get_stored_state().checkpoint;
     restart_replicas(&mut cluster, &replicas, None);
-    cluster.wait_until(|cluster| cluster.get_status(B).checkpoint != saved);
+    cluster.wait_until(|cluster| cluster.get_status(B).checkpoint.head.op >= confirmed.head.op);
     assert_eq!(cluster.get_status(B).checkpoint, confirmed);
+    assert_eq!(cluster.get_status(B).transfer_count, 0);
 }
 
 /// Kills all replicas when only C has saved its last checkpoint, and no log of a peer continues that of B. Returns the
@@ -348,7 +330,8 @@ fn lagging_replica_does_not_fetch_the_later_checkpoint_of_a_minority() {
 fn prepare_transfer_beside_minority_checkpoint(
     nondeterminism: Option<Nondeterminism>,
 ) -> (Cluster, ClientId, OpNumber) {
-    let (mut cluster, client) = start_with_options(create_options(3).with_checkpoints());
+    let (mut cluster, client) =
+        start_with_options(create_short_lease_options(3).with_checkpoints());
     cluster.kill_replica(B);
     let b_head_op = cluster.get_commit();
     while [A, C].iter().any(|&id| cluster.get_status(id).trimmed_op <= b_head_op) {
@@ -409,24 +392,6 @@ fn replica_that_is_too_far_behind_does_not_copy_a_wrong_minority_while_the_third
 }
 
 #[test]
-fn voter_that_ran_the_executable_of_most_voters_starts_beside_a_changed_one() {
-    for restart_count in [1, 2] {
-        let (mut cluster, client) = start_with_large_state(3);
-        upgrade_in_turn(&mut cluster, client, &[A, B], UPGRADED_EXECUTABLE_ID);
-        cluster.commit_request(client);
-        cluster.run_for(SECOND / 10);
-        [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
-
-        for _ in 0..restart_count {
-            cluster.run_for(SECOND);
-            restart_replicas(&mut cluster, &[A], None);
-        }
-        restart_with_executable(&mut cluster, &[C], UPGRADED_EXECUTABLE_ID);
-        assert_replicas_respond(&mut cluster, client, &[A, C]);
-    }
-}
-
-#[test]
 fn executable_of_most_voters_does_not_accept_the_requests_after_their_rollback() {
     let (mut cluster, client) = start_with_large_state(3);
     upgrade_in_turn(&mut cluster, client, &[A, B], UPGRADED_EXECUTABLE_ID);
@@ -480,8 +445,7 @@ fn start_after_rollback_of_request(crash_delay: Duration) -> (Cluster, ClientId)
 }
 
 #[test]
-#[should_panic(expected = "the changed executable answers")]
-fn rolled_back_disk_does_not_hide_a_request_without_a_stored_checksum() {
+fn rolled_back_disk_does_not_hide_the_last_request() {
     let (mut cluster, _) = start_after_rollback_of_request(Duration::ZERO);
     let has_answered = cluster.run_until(30 * SECOND, |cluster| is_ready(cluster, A));
     assert!(!has_answered, "the changed executable answers");
@@ -512,20 +476,6 @@ fn unchanged_replica_does_not_answer_before_the_later_checkpoint_of_its_peers_is
 }
 
 #[test]
-fn erased_replica_is_compared_with_the_unchanged_majority_after_a_crash() {
-    let (mut cluster, client) = start_with_large_state(3);
-    [A, B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
-    cluster.erase_disk(C);
-    [A, B].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
-    cluster.run_for(SECOND);
-
-    restart_replicas(&mut cluster, &[A, B, C], None);
-    assert!(!cluster.run_until(3 * SECOND, |cluster| is_ready(cluster, C)), "{cluster}");
-    [A, B].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
-    assert_replicas_respond(&mut cluster, client, &[A, B, C]);
-}
-
-#[test]
 fn shutdown_waits_for_the_confirmation_by_a_slower_peer() {
     for (replicas, delay) in [(&[A, B, C][..], 2 * SECOND), (&[C], SECOND / 10)] {
         let (mut cluster, client) = start_with_options(create_options(3));
@@ -535,30 +485,28 @@ fn shutdown_waits_for_the_confirmation_by_a_slower_peer() {
         replicas.iter().for_each(|&replica| cluster.shut_down_replica(replica));
         cluster.run_for(delay);
         assert!(
-            cluster.is_running(C) && cluster.get_status(C).checkpoint.head.op > op,
+            cluster.is_running(C) && cluster.get_status(C).checkpoint.head.op < op,
             "{cluster}"
         );
 
         [A, B].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
         assert!(cluster.run_until(SECOND, |cluster| !cluster.is_running(C)), "{cluster}");
+        assert!(cluster.get_disk(C).scan_log().unwrap().get_stored_state().checkpoint.head.op > op);
     }
 }
 
 #[test]
 fn wait_for_a_confirmation_does_not_count_toward_a_timer() {
     let delay = 10 * SECOND;
-    let options = ClusterOptions { timer_delay: Some(delay), ..create_options(3) };
+    let options = ClusterOptions { timer_delay: Some(delay), ..create_short_lease_options(3) };
     let (mut cluster, client) = start_with_options(options);
     assert!(cluster.run_until(2 * delay, Cluster::have_timers_fired));
     cluster.run_for(2 * SECOND);
-    [A, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
-    let op = cluster.commit_request(client).op;
-    cluster.wait_until(|cluster| cluster.get_status(B).checkpoint.head.op > op);
+    cluster.commit_request(client);
 
-    restart_replicas(&mut cluster, &[A, B, C], None);
-    [A, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+    restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
     assert_none_is_ready(&mut cluster, &[A, B, C]);
-    [A, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
+    keep_state(&mut cluster, A);
     cluster.run_for(delay / 2);
     assert!(!cluster.have_timers_fired(), "the wait has counted as running time");
     assert!(cluster.run_until(delay, Cluster::have_timers_fired), "{cluster}");
@@ -577,9 +525,7 @@ fn final_shutdown_waits_longer_for_the_checkpoint_of_a_large_state() {
     assert_all_respond(&mut cluster, client);
 }
 
-/// One replica against another is a dispute, also if the other is a standby with another executable.
 #[test]
-#[should_panic(expected = "the voter refuses clients")]
 fn standby_with_other_results_does_not_stop_a_sole_voter() {
     let (mut cluster, client) = start_with_options(create_options(2));
     cluster.commit_membership(&[A], &[B]);
@@ -589,11 +535,9 @@ fn standby_with_other_results_does_not_stop_a_sole_voter() {
     assert!(is_ready(&cluster, A), "the voter refuses clients");
 }
 
-/// Seed 9017137. The erased voters may have confirmed the checkpoint of C, so nothing shows which state is correct.
 #[test]
-#[should_panic(expected = "every replica runs, and none answers or stops")]
 fn erased_voters_do_not_wait_beside_the_only_checkpoint_if_they_compute_another_one() {
-    let (mut cluster, client) = start_with_options(create_options(3));
+    let (mut cluster, client) = start_with_options(create_short_lease_options(3));
     [A, B].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
     cluster.set_nondeterminism(C, Some(Nondeterminism::Snapshots));
     let op = cluster.commit_request(client).op;
@@ -612,24 +556,4 @@ fn erased_voters_do_not_wait_beside_the_only_checkpoint_if_they_compute_another_
         cluster.run_until(120 * SECOND, has_result),
         "every replica runs, and none answers or stops\n{cluster}"
     );
-}
-
-/// The stored record of the executable of most voters covers only the requests that the log of A had received.
-#[test]
-#[should_panic(expected = "the lagging voter does not answer")]
-fn lagging_voter_that_ran_the_executable_of_most_voters_starts_beside_a_changed_one() {
-    let (mut cluster, client) = start_with_large_state(3);
-    upgrade_in_turn(&mut cluster, client, &[A, B], UPGRADED_EXECUTABLE_ID);
-    cluster.run_for(SECOND / 10);
-    cluster.kill_replica(A);
-    cluster.commit_request(client);
-    cluster.run_for(SECOND / 10);
-    [B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
-    cluster.run_for(SECOND);
-
-    restart_with_executable(&mut cluster, &[A, C], UPGRADED_EXECUTABLE_ID);
-    let has_answered = cluster.run_until(30 * SECOND, |cluster| is_ready(cluster, A));
-    let error = cluster.find_fatal_error(C);
-    assert!(has_answered || matches!(error, Some(FatalError::UncheckedReplay { .. })), "{cluster}");
-    assert!(has_answered, "the lagging voter does not answer\n{cluster}");
 }

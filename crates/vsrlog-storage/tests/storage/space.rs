@@ -85,7 +85,8 @@ fn spare_segments_shrink_before_the_disk_counts_as_full() {
 }
 
 fn create_state(view: u32) -> DurableState {
-    let mut state = DurableState { view: View(view), shared_op: OpNumber(1), ..Default::default() };
+    let mut state = DurableState { view: View(view), ..Default::default() };
+    state.results.kept_op = OpNumber(1);
     (state.record_id, state.boot_records[0].boot_id) = (BootId(7), BootId(view.into()));
     state
 }
@@ -116,8 +117,9 @@ fn view_and_boot_records_overtake_an_append_without_space_and_never_regress() {
         }
 
         let stored = fixture.restart_storage();
-        let shared_op = OpNumber((completed_count >= 2).into());
-        assert_eq!(stored.durable_state, DurableState { shared_op, ..create_state(3) });
+        let mut expected = create_state(3);
+        expected.results.kept_op = OpNumber((completed_count >= 2).into());
+        assert_eq!(stored.durable_state, expected);
         assert_eq!(stored.head.op.0, 1 + completed_count.min(1));
     }
 }

@@ -241,6 +241,7 @@ pub(crate) fn create_heartbeat(number: u32) -> Message {
     // This enum has four bytes.
     bytes[std::mem::offset_of!(Heartbeat, steady_state)..][1..4].fill(0);
     bytes[std::mem::offset_of!(Heartbeat, reserved)..].fill(0);
+    bytes[std::mem::offset_of!(Heartbeat, results.reserved)..][..3].fill(0);
     let heartbeat = Heartbeat::try_read_from_bytes(&bytes).unwrap();
     create_message(number, Payload::Heartbeat(Box::new(heartbeat)))
 }

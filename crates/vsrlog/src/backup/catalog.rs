@@ -10,12 +10,11 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, ChunkId};
 use vsrlog_format::entry::LogHead;
+use vsrlog_format::legacy_results::StoredReplyMark;
 use vsrlog_format::quorum::Membership;
-use vsrlog_format::storage::StoredReplyMark;
 use vsrlog_format::types::{Checksum, ClusterId, OpNumber};
 
 use super::contents::ChunkGenerations;
-use super::executables::Executables;
 
 /// Starts the file. The checksum of this line and the content, and then the content, follow.
 const FORMAT_LINE: &[u8; 16] = b"vsrlog backup 5\n";
@@ -61,9 +60,10 @@ pub(super) struct Catalog {
     pub(super) first_unconfirmed_op: Option<OpNumber>,
     /// The segments of the checkpoints that no source of a backup has had.
     pub(super) missing_segments: BTreeSet<ChunkId>,
-    /// The reply checksums that the sources had stored for the log after their checkpoints.
+    /// The reply checksums that sources of earlier releases had stored for the log after their checkpoints.
     pub(super) reply_marks: Vec<StoredReplyMark>,
-    pub(super) executables: Executables,
+    /// The executables that earlier releases recorded, each with a range of ops. They are only decoded.
+    pub(super) unused_executables: Vec<(u64, OpNumber, OpNumber)>,
 }
 
 /// Consecutive entries, stored like a chunk.

@@ -1,7 +1,6 @@
-//! Keeps the checkpoint of a diverged minority out of a backup and a forced cluster.
+//! Keeps an uncertified checkpoint out of a backup and a forced cluster.
 //!
-//! A replica may save a checkpoint long before its peers do, so the absence of a verdict proves nothing. It records
-//! each confirmation by them in its superblock.
+//! A replica saves a checkpoint without its `Digest` entry only if the wait would block it, and so did earlier releases.
 
 use std::time::{Duration, Instant};
 
@@ -18,24 +17,16 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(60);
 const OFFLINE_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Returns whether one of `holders`, which have the same checkpoint at `op`, has recorded its confirmation, or whether
-/// they are a replication quorum.
-fn is_confirmed(op: OpNumber, holders: &[&DirectoryMetadata]) -> bool {
+/// Returns whether one of `holders`, which have the same checkpoint, records it as certified, or whether they are a
+/// replication quorum.
+fn is_confirmed(holders: &[&DirectoryMetadata]) -> bool {
     let identities = holders.iter().filter_map(|metadata| metadata.identity.as_ref());
     let is_quorum = identities.clone().any(|identity| {
         let replicas = identities.clone().map(|identity| identity.replica);
         identity.membership.compute_weight(replicas) >= identity.membership.get_replication_quorum()
     });
-    let is_recorded = holders.iter().any(|metadata| match metadata.verdict.find_confirmed_op() {
-        Some(confirmed_op) => confirmed_op >= op,
-        // An operator has chosen the state of a dispute.
-        None if metadata.verdict.find_verdict().is_some() => true,
-        // Release 0.2.0 records an executable, but no confirmation. Fixed logic and earlier releases record neither,
-        // and a restored directory that has not replayed its log has the checkpoint of its backup.
-        None => metadata.executable.id == 0 || metadata.executable.restored_op > OpNumber(0),
-    });
-    // The checkpoint at op 0 has no state.
-    is_recorded || is_quorum || op == OpNumber(0)
+    is_quorum
+        || holders.iter().any(|holder| holder.results.certifies_checkpoint(&holder.checkpoint))
 }
 
 /// Returns those of `checkpoints` that `directories` show to be confirmed, and the initial ones, which none of them has.
@@ -46,17 +37,16 @@ pub(super) fn select_confirmed_checkpoints<'a>(
     let is_selected = |checkpoint: &CheckpointDescriptor| {
         let holders: Vec<_> =
             directories.clone().filter(|metadata| metadata.checkpoint == *checkpoint).collect();
-        holders.is_empty() || is_confirmed(checkpoint.head.op, &holders)
+        holders.is_empty() || is_confirmed(&holders)
     };
     checkpoints.iter().copied().filter(is_selected).collect()
 }
 
 impl Source<'_> {
-    /// Waits until the peers have confirmed the checkpoint at `op`, which was read when the last kept state was that of
-    /// `kept_op`.
+    /// Waits until the directory certifies the copied `checkpoint` or a later one. `kept_op` was read before the copy.
     pub(super) fn wait_for_confirmation(
         &self,
-        op: OpNumber,
+        checkpoint: &CheckpointDescriptor,
         kept_op: OpNumber,
     ) -> Result<(), BackupError> {
         let is_offline = self.options.commit.is_none();
@@ -64,17 +54,13 @@ impl Source<'_> {
         let deadline = Instant::now() + timeout;
         loop {
             let metadata = self.read_metadata()?;
-            if metadata.verdict.kept_op != kept_op {
+            if metadata.results.kept_op != kept_op {
                 return Err(self.report_unavailable("`keep-state` has run during the copy"));
             }
-            let is_accepted = match metadata.verdict.find_confirmed_op() {
-                // Running standbys may still outvote a sole voter.
-                Some(last) if !is_offline => last >= op,
-                // A replica of release 0.2.0 never records the result.
-                None if !is_offline && metadata.is_from_earlier_release => true,
-                _ => self.options.has_verified_logic || is_confirmed(op, &[&metadata]),
-            };
-            if is_accepted {
+            if metadata.results.certifies_checkpoint(checkpoint)
+                || is_confirmed(&[&metadata])
+                || is_offline && self.options.has_verified_logic
+            {
                 return Ok(());
             }
             if self.options.allows_unconfirmed_checkpoint {

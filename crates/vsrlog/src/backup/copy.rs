@@ -23,9 +23,7 @@ use vsrlog_storage::{DirectoryMetadata, Disk, FileDisk, LogIterator, StorageErro
 use zerocopy::IntoBytes;
 
 use super::catalog::{Catalog, LogRange};
-use super::executables::get_majority_record;
 use super::parallel::{run_in_parallel, run_on_all_threads};
-use super::reply_marks::find_covered_op;
 use super::required_log::{RequiredOpReader, check_unconfirmed_ops};
 use super::sources::{
     create_reader, find_segment_numbers, iter_segments_after, open_checkpoint, read_directories,
@@ -133,10 +131,6 @@ pub fn create_backup_with_store(
         source.stopped_chunks = Some(&reader.metadata.chunks);
     }
     let DirectoryMetadata { identity, state_machine, .. } = source.read_metadata()?;
-    let covered_commit = match options.commit {
-        Some((_, commit)) => source.wait_for_reply_mark(commit)?.then_some(commit),
-        None => None,
-    };
     let membership = identity.map(|identity| identity.membership);
     let stored_config = membership
         .as_ref()
@@ -152,7 +146,7 @@ pub fn create_backup_with_store(
     let previous = repository.catalog.checkpoints.last();
     let last_segment = repository.find_last_segment(&previous.copied().unwrap_or_default())?;
     let (summary, progress) = (BackupSummary::default(), Progress::new());
-    let mut backup = Backup { source, repository, covered_commit, last_segment, summary, progress };
+    let mut backup = Backup { source, repository, last_segment, summary, progress };
     let mut attempt_number = 1;
     loop {
         match backup.run_attempt(attempt_number == MAX_ATTEMPT_COUNT) {
@@ -186,9 +180,8 @@ impl Source<'_> {
         let identity =
             metadata.identity.as_ref().ok_or_else(|| to_error(StorageError::NotFormatted))?;
         check_cluster(self.data_directory, identity.cluster, self.config.cluster_id)?;
-        if let Some(verdict) = metadata.verdict.find_verdict() {
-            let data_directory = self.data_directory.to_owned();
-            return Err(BackupError::Diverged { data_directory, verdict });
+        if metadata.results.is_outvoted {
+            return Err(BackupError::Diverged { data_directory: self.data_directory.to_owned() });
         }
         Ok(metadata)
     }
@@ -298,8 +291,6 @@ impl Source<'_> {
 pub(super) struct Backup<'a> {
     pub(super) source: Source<'a>,
     pub(super) repository: Repository,
-    /// The op of [`BackupOptions::commit`], if the source has recorded the results up to it.
-    covered_commit: Option<OpNumber>,
     /// The repository has the history up to this segment.
     last_segment: Option<SegmentId>,
     summary: BackupSummary,
@@ -322,7 +313,7 @@ impl Backup<'_> {
     fn run_attempt(&mut self, is_last_attempt: bool) -> Result<(), BackupError> {
         // The log comes last. If it is gone after a long history, the next attempt has little to copy.
         self.copy_missing_segments()?;
-        let kept_op = self.source.read_metadata()?.verdict.kept_op;
+        let kept_op = self.source.read_metadata()?.results.kept_op;
         let previous = self.repository.catalog.checkpoints.last().copied();
         match (self.copy_checkpoint(is_last_attempt), previous) {
             // A replay from the previous checkpoint needs nothing of the unavailable one, unless `keep-state` chose that.
@@ -348,10 +339,7 @@ impl Backup<'_> {
         self.repository
             .catalog
             .add_reply_mark(self.source.read_metadata()?.reply_mark, &checkpoint);
-        let covered_op = find_covered_op(&checkpoint, &self.repository.catalog.reply_marks);
         let (mut log, commit) = self.source.open_log()?;
-        // A restore could not check the replay of later requests.
-        let end_op = self.covered_commit.map_or(commit, |op| op.max(covered_op).min(commit));
         let trimmed_op = log.get_stored_state().trimmed_op;
         let mut catalog = self.repository.catalog.clone();
         if catalog.checkpoints.is_empty() && self.may_start_at_first_op(&mut log, &checkpoint)? {
@@ -369,7 +357,7 @@ impl Backup<'_> {
             catalog.log_ranges.append(&mut previous_suffix);
         }
         let previous_head = catalog.find_head();
-        self.check_common_history(&mut log, &catalog, checkpoint.head, end_op)?;
+        self.check_common_history(&mut log, &catalog, checkpoint.head, commit)?;
         // An earlier source may have had another state at this op, and have been outvoted or superseded since.
         catalog.checkpoints.pop_if(|last| last.head == checkpoint.head);
         if catalog.checkpoints.last().is_none_or(|last| last.head.op < checkpoint.head.op) {
@@ -384,15 +372,15 @@ impl Backup<'_> {
             )));
         };
         // Damage before the checkpoint only adds a gap.
-        let log_ranges = self.copy_intact_log(&mut log, parent, end_op, checkpoint.head.op)?;
+        let log_ranges = self.copy_intact_log(&mut log, parent, commit, checkpoint.head.op)?;
         let has_gap =
             log_ranges.last().map_or(parent, |log_range| log_range.head).op < checkpoint.head.op;
         catalog.log_ranges.extend(log_ranges);
         if has_gap {
-            catalog.log_ranges.extend(self.copy_log(&mut log, checkpoint.head, end_op)?);
+            catalog.log_ranges.extend(self.copy_log(&mut log, checkpoint.head, commit)?);
         }
         let committed = catalog.find_head().unwrap_or_default();
-        if committed.op < end_op {
+        if committed.op < commit {
             return Err(self.source.report_unavailable(format!(
                 "its log is readable only up to op {}, and op {commit} is committed",
                 committed.op
@@ -423,11 +411,8 @@ impl Backup<'_> {
             )?;
         }
         if catalog.checkpoints.last() != self.repository.catalog.checkpoints.last() {
-            self.source.wait_for_confirmation(checkpoint.head.op, kept_op)?;
+            self.source.wait_for_confirmation(&checkpoint, kept_op)?;
         }
-        // The replica may have been outvoted since its checkpoint was copied.
-        let executable = get_majority_record(&self.source.read_metadata()?, None);
-        catalog.executables.add_record(executable, head.op);
         self.repository.catalog = catalog;
         self.repository.save_catalog()?;
         if self.source.options.repairs {

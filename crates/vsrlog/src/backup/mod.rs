@@ -14,7 +14,6 @@ mod confirmation;
 mod contents;
 mod copy;
 mod earlier_log;
-mod executables;
 mod history_check;
 mod initial_state;
 mod layout;
@@ -22,7 +21,6 @@ mod merged_log;
 mod parallel;
 mod prune;
 mod repair;
-mod reply_marks;
 mod repository;
 mod required_log;
 mod restore;
@@ -39,7 +37,6 @@ use std::time::{Duration, Instant};
 use vsrlog_checkpoint::checkpoint::CheckpointError;
 use vsrlog_checkpoint::history_store::SegmentId;
 use vsrlog_format::types::{ClusterId, OpNumber, ReplicaId};
-use vsrlog_format::verdict::Verdict;
 use vsrlog_storage::StorageError;
 
 pub use self::catalog::RestoreRange;
@@ -76,8 +73,8 @@ pub enum BackupError {
     Config(#[from] ConfigError),
     #[error(transparent)]
     Create(#[from] CreateError),
-    #[error("cannot use the data directory {}: {verdict}", data_directory.display())]
-    Diverged { data_directory: PathBuf, verdict: Verdict },
+    #[error("cannot use the data directory {}: a majority has outvoted its state", data_directory.display())]
+    Diverged { data_directory: PathBuf },
     #[error(
         "cannot back up {}: too few replicas have confirmed its checkpoint, so its state may have diverged; try again \
          when its peers are current, back up another replica, or pass --allow-unconfirmed-checkpoint",

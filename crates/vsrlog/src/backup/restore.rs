@@ -13,14 +13,15 @@ use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, CheckpointError, Chunk
 use vsrlog_checkpoint::history_store::{SegmentId, TieredStore};
 use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
 use vsrlog_executor::executor::Rebase;
-use vsrlog_format::entry::{EntryKind, EntryRange, LogHead};
+use vsrlog_format::digest::{ExecutableSet, ResultRecord};
+use vsrlog_format::entry::{EntryRange, LogHead};
+use vsrlog_format::legacy_results::StoredReplyMark;
 use vsrlog_format::op_gaps::{OpGap, OpGaps};
 use vsrlog_format::quorum::{MemberRole, Membership, MembershipRecord};
-use vsrlog_format::storage::{DurableState, StoredReplyMark, WriteCommand, WriteOperation};
+use vsrlog_format::storage::{DurableState, WriteCommand, WriteOperation};
 use vsrlog_format::types::{ClusterId, Epoch, OpNumber, ReplicaId, StateMachineName};
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageError, format_directory};
 
-use super::executables::Executables;
 use super::initial_state::create_initial_rebase;
 use super::parallel::run_in_parallel;
 use super::retirement::{Markers, Retirement};
@@ -36,10 +37,6 @@ use crate::{ArchiveConfig, Config, PlainLog, ReplicaLocation, StateMachine};
 /// The free blocks of a new log. A new directory has no reserve, and the entries that start a view, open a session
 /// and delete history must fit even if the disk is full.
 const MIN_FREE_LOG_BLOCK_COUNT: u32 = 32;
-
-/// The entries that call the state machine.
-const EXECUTED_KINDS: [EntryKind; 3] =
-    [EntryKind::Request, EntryKind::RefusedRequest, EntryKind::Timer];
 
 /// Creates a cluster in `directory`, like [`create_cluster`](crate::create_cluster), with the state and the
 /// history that `repository` has at `last_op`, or else at its last op. Returns its configuration, which has
@@ -126,6 +123,13 @@ fn restore_into(
                 .filter_map(move |range| repository.read_entries(range, ops.clone()).transpose()),
         )
     };
+    // The digest of the last restored requests may follow them.
+    let end_op = usable.last().map_or(op, |range| range.head.op);
+    let later_digest = (op < end_op).then(|| {
+        let mut ranges = read_log(op + 1..=end_op).map_while(Result::ok);
+        ranges.find_map(|entries| entries.iter().find_map(|entry| entry.find_digest()))
+    });
+    let executables = later_digest.flatten().map(|digest| digest.executables).unwrap_or_default();
     let restore_checkpoint = |checkpoint: CheckpointDescriptor, omits_damaged_segments| {
         let create_cluster = |earlier_ops: &[RangeInclusive<OpNumber>], trimmed_op: OpNumber| {
             let state = State {
@@ -136,7 +140,7 @@ fn restore_into(
                 log: read_log(trimmed_op + 1..=op),
                 common_op,
                 reply_marks: &repository.catalog.reply_marks,
-                executables: &repository.catalog.executables,
+                executables,
                 inherits_archive,
                 omits_damaged_segments,
             };
@@ -334,7 +338,8 @@ pub(super) struct State<'a, Log> {
     pub(super) common_op: OpNumber,
     /// The reply checksums that replicas of the previous cluster have stored.
     pub(super) reply_marks: &'a [StoredReplyMark],
-    pub(super) executables: &'a Executables,
+    /// See [`ResultRecord::restored_executables`].
+    pub(super) executables: ExecutableSet,
     /// Whether the archive's URL is that of the previous cluster.
     pub(super) inherits_archive: bool,
     /// Whether to omit the segments without an intact copy, unless a replica needs them to start.
@@ -422,15 +427,6 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
             targets.write_log(log, checkpoint.head, &mut rebase, &progress)?;
         }
         let mut rebase = Rebase::new(chunks, checkpoint, common_op, random)?;
-        let mut last_executed_op = OpNumber(0);
-        let log = log.inspect(|entries| {
-            let headers =
-                entries.iter().flat_map(|range| range.iter()).map(|entry| entry.get_header());
-            let ops = headers
-                .filter(|header| EXECUTED_KINDS.contains(&header.kind))
-                .map(|header| header.op);
-            last_executed_op = ops.fold(last_executed_op, OpNumber::max);
-        });
         let head = targets.write_log(log, checkpoint.head, &mut rebase, &progress)?;
         let mut rebased = CheckpointDescriptor::default();
         for (storage, _) in &targets.0 {
@@ -443,13 +439,13 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
         let record = MembershipRecord { version: rebase.get_active_version(), ..record };
         let membership = record.try_into().expect("the members were valid");
         let reply_mark = rebase.convert_reply_mark(self.reply_marks, &rebased).unwrap_or_default();
-        let executable = self.executables.create_restored_record(
-            self.state_machine,
-            checkpoint.head.op,
-            last_executed_op,
-            rebased.head.op,
-        );
-        let state = DurableState { view: head.view, reply_mark, executable, ..Default::default() };
+        let results = ResultRecord {
+            // `head` has the op of the previous cluster.
+            last_restored_op: rebased.head.op + head.op.count_since(checkpoint.head.op),
+            restored_executables: self.executables,
+            ..Default::default()
+        };
+        let state = DurableState { view: head.view, reply_mark, results, ..Default::default() };
         targets.finish_directories(membership, state)?;
         Ok(head)
     }
@@ -696,7 +692,7 @@ mod tests {
             log: std::iter::from_fn(unmount_archive).fuse(),
             common_op: OpNumber(0),
             reply_marks: &[],
-            executables: &Executables::default(),
+            executables: ExecutableSet::default(),
             inherits_archive: true,
             omits_damaged_segments: false,
         };

@@ -21,12 +21,10 @@ use vsrlog_format::entry::{Entry, LogHead};
 use vsrlog_format::op_gaps::OpGaps;
 use vsrlog_format::quorum::Membership;
 use vsrlog_format::types::{Epoch, OpNumber, ReplicaId};
-use vsrlog_format::verdict::Verdict;
 use vsrlog_storage::{DirectoryMetadata, StorageError};
 
 use super::confirmation::select_confirmed_checkpoints;
 use super::earlier_log::{EarlierLog, find_first_omitted_op};
-use super::executables::{Executables, find_majority_id, get_majority_record};
 use super::initial_state::InitialStates;
 use super::layout::{Layout, find_location};
 use super::merged_log::{MergedLog, SourceLog};
@@ -113,13 +111,8 @@ impl Survivors {
                     path.clone(),
                 ));
             }
-            match reader.metadata.verdict.find_verdict() {
-                // Without a quorum, an operator chooses a state by naming only its directory.
-                Some(Verdict::Disputed(_)) if data_directories.len() == 1 => {}
-                Some(verdict) => {
-                    return Err(BackupError::Diverged { data_directory: path.clone(), verdict });
-                }
-                None => {}
+            if reader.metadata.results.is_outvoted {
+                return Err(BackupError::Diverged { data_directory: path.clone() });
             }
             if let Some(cause @ CheckpointError::Fatal(_)) =
                 reader.attach_store(path, &mut restore_state)
@@ -144,7 +137,7 @@ impl Survivors {
         let chunks = read_directories(readers.iter().map(|reader| &reader.metadata), None)?;
         let initial_states = InitialStates::compute(config.cluster_id)?;
         let chunks = initial_states.add_chunks(chunks);
-        let kept_op = readers.iter().map(|reader| reader.metadata.verdict.kept_op).max();
+        let kept_op = readers.iter().map(|reader| reader.metadata.results.kept_op).max();
         // A replay need not reach the state that `keep-state` has chosen.
         let initial_checkpoints: &[_] =
             if kept_op > Some(OpNumber(0)) { &[] } else { &initial_states.checkpoints };
@@ -153,7 +146,7 @@ impl Survivors {
             let checkpoint = reader.entries.get_stored_state().checkpoint;
             let is_usable = source_directory.restorable_head.is_some()
                 || verify_checkpoint(&*chunks, &checkpoint)?.1.is_empty();
-            let is_superseded = Some(reader.metadata.verdict.kept_op) < kept_op;
+            let is_superseded = Some(reader.metadata.results.kept_op) < kept_op;
             checkpoints.push((is_usable && !is_superseded).then_some(checkpoint));
         }
         let mut sources = list_sources(&source_directories, &mut readers);
@@ -374,12 +367,9 @@ impl Survivors {
 
     /// Returns the directories whose states `keep-state` has not discarded.
     fn iter_kept_directories(&self) -> impl Iterator<Item = &DirectoryMetadata> {
-        self.iter_kept_readers().map(|reader| &reader.metadata)
-    }
-
-    fn iter_kept_readers(&self) -> impl Iterator<Item = &LogReader> {
-        let kept_op = self.readers.iter().map(|reader| reader.metadata.verdict.kept_op).max();
-        self.readers.iter().filter(move |reader| Some(reader.metadata.verdict.kept_op) == kept_op)
+        let directories = self.readers.iter().map(|reader| &reader.metadata);
+        let kept_op = directories.clone().map(|metadata| metadata.results.kept_op).max();
+        directories.filter(move |metadata| Some(metadata.results.kept_op) == kept_op)
     }
 
     /// Uses the last of `checkpoints` for which `chunks` has the necessary segments.
@@ -398,13 +388,6 @@ impl Survivors {
         let state_machine = names.find(|name| !name.is_empty()).unwrap_or_default();
         let reply_marks =
             Vec::from_iter(self.iter_kept_directories().map(|metadata| metadata.reply_mark));
-        let mut executables = Executables::default();
-        let majority_id = find_majority_id(&self.membership, self.iter_kept_directories());
-        for reader in self.iter_kept_readers() {
-            // Another executable may have run after this replica stopped.
-            let head = reader.entries.get_stored_state().head;
-            executables.add_record(get_majority_record(&reader.metadata, majority_id), head.op);
-        }
         let retirement = self.create_retirement();
         let mut sources = list_sources(&self.source_directories, &mut self.readers);
         let roles = Layout::new(&self.config, Some(&self.membership))
@@ -476,7 +459,7 @@ impl Survivors {
                     log,
                     common_op,
                     reply_marks: &reply_marks,
-                    executables: &executables,
+                    executables: Default::default(),
                     inherits_archive: true,
                     omits_damaged_segments,
                 };

@@ -63,23 +63,6 @@ pub enum ReplicaError {
          from that of the binary that accepted it, so start that binary on this data directory"
     )]
     IncompatibleRequest { op: OpNumber, cause: String },
-    /// A restored or forced cluster would replay the ops up to `last_op`, and this executable is not known to have
-    /// executed them.
-    #[error(
-        "this new cluster must replay requests up to op {last_op} that this binary is not recorded to have \
-         executed, and changed logic could alter their results without an error; start the binary that executed \
-         them, and upgrade afterwards. If this binary gives the same results, set \
-         protocol.accepted_executable_op = {last_op}"
-    )]
-    OtherExecutable { last_op: OpNumber },
-    /// The same, if no executable is known to have executed all of those ops.
-    #[error(
-        "this new cluster must replay requests up to op {last_op} whose binary is not recorded, because they precede \
-         release 0.2.0, span an upgrade, or lie between a backup and an upgrade. Changed logic could alter their \
-         results without an error; if this binary gives the same results, set \
-         protocol.accepted_executable_op = {last_op}"
-    )]
-    UnrecordedExecutable { last_op: OpNumber },
     /// A shutdown has ended the quorum, and its checkpoint of the requests up to `last_op` has timed out. Nothing is lost.
     #[error(
         "the shutdown timed out before a checkpoint covered the requests up to op {last_op}. The data directory is \

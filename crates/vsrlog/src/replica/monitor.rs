@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
 use vsrlog_core::{ReplicaStatus, TraceEvent, TransferProgress, ViewChangeReport};
+use vsrlog_format::digest::Divergence;
 use vsrlog_format::storage::StoredState;
 use vsrlog_format::types::ReplicaId;
-use vsrlog_format::verdict::Divergence;
 use vsrlog_transport::{CorePlacer, ReplicaEvent};
 
 use super::clock_log::ClockLog;

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use vsrlog_core::{FatalError, ProtocolConfig};
 use vsrlog_executor::state_machine::StateMachine;
+use vsrlog_format::digest::Divergence;
 use vsrlog_format::memory::MemoryEstimator;
 use vsrlog_format::route::split_member_address;
-use vsrlog_format::storage::{ExecutableRecord, StoredState};
+use vsrlog_format::storage::StoredState;
 use vsrlog_format::types::{ReplicaId, StateMachineName};
 use vsrlog_transport::BootSecret;
 
@@ -164,31 +165,15 @@ impl<'a> StartContext<'a> {
         Pacer::for_restore(self.config.storage.restore_rate_mib_s, &self.disk_load)
     }
 
-    /// Fails if this executable must not continue from `stored_state`.
+    /// Fails if an earlier release has recorded that a majority has outvoted the checkpoint of `stored_state`.
     pub(super) fn check_stored_state(
         &self,
         stored_state: &StoredState,
     ) -> Result<(), ReplicaError> {
-        let protocol_config = &self.protocol_config;
-        let (verdict, checkpoint) = (stored_state.durable_state.verdict, stored_state.checkpoint);
-        if let Some(divergence) = verdict.find_outvoted_checkpoint(checkpoint.head.op) {
+        if stored_state.durable_state.results.is_outvoted {
+            let (first_op, last_op) = (crate::OpNumber(1), stored_state.checkpoint.head.op);
+            let divergence = Divergence::Checkpoint { first_op, last_op };
             return Err(ReplicaError::Fatal(FatalError::Diverged(divergence)));
-        }
-        if protocol_config.checks_replay {
-            let (executable, accepted_op) = (
-                stored_state.durable_state.executable,
-                crate::OpNumber(protocol_config.accepted_executable_op),
-            );
-            if executable.id != protocol_config.executable_id
-                && executable.restored_op > checkpoint.head.op.max(accepted_op)
-                && !protocol_config.has_verified_logic
-            {
-                let last_op = executable.restored_op;
-                return Err(match executable.id {
-                    ExecutableRecord::UNKNOWN_ID => ReplicaError::UnrecordedExecutable { last_op },
-                    _ => ReplicaError::OtherExecutable { last_op },
-                });
-            }
         }
         Ok(())
     }

@@ -150,8 +150,8 @@ async fn expired_idle_session_is_renewed() {
         }
     };
     let replica = cluster.get_replica(ReplicaId(0));
-    // The other entry is the checkpoint of the idle cluster.
-    wait_until("the session expires", || replica.get_status().commit > op + 1).await;
+    // The other entries are the checkpoint of the idle cluster, and two digests.
+    wait_until("the session expires", || replica.get_status().commit > op + 3).await;
     let second_op = client.submit("").await.unwrap().op;
     cluster.stop_all_replicas().unwrap();
     let entries = vsrlog::read_log(cluster.get_data_directory(ReplicaId(0))).unwrap();

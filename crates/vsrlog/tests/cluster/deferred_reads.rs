@@ -79,7 +79,8 @@ fn start_cluster() -> (TestCluster<Counter>, Arc<JobControl>) {
 async fn blocked_jobs_delay_neither_requests_nor_the_reads_of_another_client() {
     let (cluster, control) = start_cluster();
     let client = cluster.connect_client().await.unwrap();
-    let first_op = client.submit("").await.unwrap().op;
+    // The reply follows the entry with its digest.
+    let first_op = client.submit("").await.unwrap().op + 1;
     let reads: Vec<_> = (0..20).map(|_| client.read("block")).collect();
     wait_until("4 jobs run", || control.started_count.load(Ordering::Relaxed) >= 4).await;
 

@@ -18,7 +18,6 @@ use crate::fixture::{
     wait_until,
 };
 use crate::positions::{connect_client, create_locations};
-use crate::survivors::create_lenient_options;
 
 /// Counts each distinct request, and answers with the number of all requests. Its snapshot has the
 /// iteration order of the map.
@@ -31,8 +30,6 @@ struct HashedCounts {
     comparison: Option<StateComparison>,
     /// A snapshot waits while a test holds it for writing.
     snapshot_lock: Arc<RwLock<()>>,
-    /// While a test holds it for writing, the replica sends its reply to "diverge", but reports no checksum of that.
-    checksum_lock: Arc<RwLock<()>>,
 }
 
 impl StateMachine for HashedCounts {
@@ -45,12 +42,6 @@ impl StateMachine for HashedCounts {
         let mut reply = self.read(&[]);
         reply.extend((request == b"diverge").then_some(self.local_value));
         reply
-    }
-
-    fn finish_request(&mut self) {
-        if self.counts.contains_key(b"diverge".as_slice()) {
-            drop(self.checksum_lock.blocking_read());
-        }
     }
 
     fn read(&self, _query: &[u8]) -> Vec<u8> {
@@ -201,23 +192,15 @@ async fn metrics_of_the_majority_report_an_outvoted_member_until_it_is_replaced(
 #[tokio::test]
 async fn replies_without_a_majority_stop_all_answers_until_one_state_is_kept() {
     let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
-    let checksum_lock = Arc::new(RwLock::new(()));
-    let create_machine = |id: ReplicaId| HashedCounts {
-        local_value: id.0,
-        // Replica 0 remains able to answer a retry.
-        checksum_lock: if id.0 == 0 { Arc::default() } else { Arc::clone(&checksum_lock) },
-        ..Default::default()
-    };
+    let create_machine = |id: ReplicaId| HashedCounts { local_value: id.0, ..Default::default() };
     cluster.start_stopped_replicas_with(create_machine).unwrap();
     let client = cluster.connect_client().await.unwrap();
-    // Without the lock, a slow replica can learn of the dispute before it has sent this reply.
-    let checksum_guard = checksum_lock.write().await;
-    let op = client.submit("diverge").await.unwrap().op;
-    drop(checksum_guard);
+    // No quorum has the same reply, so no client gets one.
+    let first_client = cluster.connect_client().await.unwrap();
+    first_client.with_timeout(Duration::from_secs(2)).submit("diverge").await.unwrap_err();
     for (_, replica) in cluster.iter_replicas() {
         wait_until("the divergence is reported", || {
-            matches!(replica.get_status().divergence, Some(Divergence::Replies { first_op, last_op })
-                if (first_op..=last_op).contains(&op))
+            matches!(replica.get_status().divergence, Some(Divergence::Replies { .. }))
         })
         .await;
     }
@@ -244,40 +227,36 @@ async fn replies_without_a_majority_stop_all_answers_until_one_state_is_kept() {
 }
 
 #[tokio::test]
-async fn outvoted_directory_neither_starts_nor_enters_a_backup_or_a_new_cluster() {
+async fn outvoted_checkpoint_enters_no_directory_and_no_backup() {
     let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
     let create_machine = |id: ReplicaId| HashedCounts {
-        counts: HashMap::from([(vec![id.0 / 2], 0)]),
+        counts: HashMap::from([(vec![], u64::from(id.0 / 2))]),
         ..Default::default()
     };
     cluster.start_stopped_replicas_with(create_machine).unwrap();
     let operator = cluster.connect_operator().await.unwrap();
-    assert_count(&cluster, &operator, 0).await;
+    cluster.wait_until_ready().unwrap();
+    let previous = cluster.get_replica(ReplicaId(2)).get_status().checkpoint;
     operator.request_checkpoint().await.unwrap();
     let error = wait_for_error(&mut cluster, ReplicaId(2)).await;
     assert!(matches!(error, ReplicaError::Fatal(FatalError::Diverged(_))), "{error}");
     cluster.stop_all_replicas().unwrap();
 
-    let config = cluster.get_config().clone();
-    let directories: Vec<_> =
-        config.replicas.iter().map(|config| config.data_directory.clone()).collect();
-    let location = directories[0].with_extension("backup");
-    for result in [
-        create_backup(&config, &directories[2], &location, &BackupOptions::default()).map(drop),
-        Survivors::read_directories(&config, &directories).map(drop),
-        Survivors::read_directories(&config, &directories[2..]).map(drop),
-    ] {
-        assert!(matches!(result, Err(BackupError::Diverged { .. })), "{result:?}");
-    }
-    create_backup(&config, &directories[0], &location, &create_lenient_options()).unwrap();
-    let error = cluster.start_stopped_replicas_with(|_| HashedCounts::default()).unwrap_err();
-    assert!(error.to_string().contains("disagrees with a majority"), "{error}");
+    let (source, location) =
+        (cluster.get_data_directory(ReplicaId(2)), cluster.get_directory().join("backup"));
+    create_backup(cluster.get_config(), source, &location, &BackupOptions::default()).unwrap();
+    let ranges = Repository::open(&location).unwrap().list_ranges();
+    assert_eq!(ranges.last().unwrap().checkpoint.head.op, previous.head.op);
+    cluster.start_stopped_replicas_with(|_| HashedCounts::default()).unwrap();
+    assert_count(&cluster, &operator, 0).await;
 }
 
 #[tokio::test]
 async fn backup_waits_until_the_peers_have_compared_its_checkpoint() {
     for is_diverged in [false, true] {
         let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+        // Replica 0 saves its checkpoint without a digest after this time.
+        cluster.get_config_mut().protocol.checkpoint_lease_ms = 200;
         let snapshot_lock = Arc::new(RwLock::new(()));
         let create_machine = |id: ReplicaId| HashedCounts {
             counts: HashMap::from([(vec![u8::from(is_diverged && id.0 == 0)], 0)]),
@@ -306,7 +285,7 @@ async fn backup_waits_until_the_peers_have_compared_its_checkpoint() {
         drop(peer_guard);
 
         match backup.join().unwrap() {
-            Err(BackupError::Diverged { .. }) => assert!(is_diverged),
+            Err(BackupError::UnconfirmedCheckpoint { .. }) => assert!(is_diverged),
             result => assert!(result.is_ok() && !is_diverged, "{result:?}"),
         }
     }
@@ -315,6 +294,7 @@ async fn backup_waits_until_the_peers_have_compared_its_checkpoint() {
 #[tokio::test]
 async fn library_refuses_an_unconfirmed_checkpoint_by_default() {
     let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    cluster.get_config_mut().protocol.checkpoint_lease_ms = 200;
     let snapshot_lock = Arc::new(RwLock::new(()));
     let create_machine = |id: ReplicaId| HashedCounts {
         counts: HashMap::from([(vec![], u64::from(id.0 == 0))]),

@@ -17,10 +17,11 @@ fn local_client_needs_no_route_to_its_replica() {
     let replica = cluster.get_replica(ReplicaId(0));
     let client = replica.connect_client(create_client_options()).unwrap();
 
-    commit_requests(&client, 0, 1000).wait();
+    commit_requests(&client, 0, 999).wait();
+    let op = client.submit("1000").wait().unwrap().op;
     let reply = client.read("").wait().unwrap();
     assert_eq!(get_count(&reply), 1000);
-    assert_eq!(client.subscribe(reply.op).next_record().wait().unwrap().body, "1000");
+    assert_eq!(client.subscribe(op).next_record().wait().unwrap().body, "1000");
     assert_eq!(client.get_status(ReplicaId(0)).wait().unwrap().role, Role::Primary);
     client.close().wait();
 }

@@ -293,7 +293,8 @@ async fn panic_in_apply_names_the_op_and_a_fixed_machine_resumes() {
 async fn panic_in_read_names_the_method() {
     let mut cluster = TestCluster::start(1, PanickingMachine::default).unwrap();
     let client = cluster.connect_client().await.unwrap();
-    let op = client.submit("").await.unwrap().op;
+    // The reply follows the entry with its digest.
+    let op = client.submit("").await.unwrap().op + 1;
     let call = client.read("query");
     let message = wait_for_error(&mut cluster, ReplicaId(0)).await.to_string();
     assert_eq!(message, format!("StateMachine::read panicked at op {op}: unexpected query"));

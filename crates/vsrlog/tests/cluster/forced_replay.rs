@@ -1,16 +1,16 @@
-//! A new cluster from a backup or from surviving directories checks its replay against their reply checksum.
+//! A new cluster from a backup or from surviving directories checks its replay against the digests in their log.
 
 use std::path::Path;
 use std::sync::mpsc::{Receiver, channel};
 use std::sync::{Arc, Mutex};
 
 use vsrlog::backup::{BackupOptions, Repository, Survivors, create_backup, restore_backup};
-use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
+use vsrlog::status::WaitReason;
+use vsrlog::testing::TestCluster;
 use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, Config, FatalError, Replica,
-    ReplicaError, ReplicaId, Snapshot, StateMachine, View,
+    ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, Config, Replica, ReplicaId,
+    Snapshot, StateMachine, View,
 };
-use vsrlog_storage::{DirectoryMetadata, FileDisk};
 
 use crate::fixture::{create_directory, get_count, wait_for_error, wait_until};
 use crate::positions::{connect_client, create_locations};
@@ -56,7 +56,7 @@ impl StateMachine for Total {
     }
 }
 
-/// Returns a stopped cluster whose last request, of 100, is covered by the stored checksum and by no checkpoint.
+/// Returns a stopped cluster whose last request, of 100, is covered by a digest and by no checkpoint.
 /// `backup_directory` gets a backup that starts directly after the reply to that request.
 pub(crate) async fn create_crashed_cluster(
     has_checkpoint: bool,
@@ -71,7 +71,8 @@ pub(crate) async fn create_crashed_cluster(
     if has_checkpoint {
         take_checkpoint(&cluster, client.submit(vec![0]).await.unwrap().op).await;
     }
-    let op = client.submit(vec![100]).await.unwrap().op;
+    // The entry after the request has its digest.
+    let op = client.submit(vec![100]).await.unwrap().op + 1;
     if let Some(location) = backup_directory {
         let mut options = BackupOptions::default();
         options.commit = Some((View(0), op));
@@ -83,11 +84,6 @@ pub(crate) async fn create_crashed_cluster(
         )
         .unwrap();
     }
-    wait_until("the reply checksum is stored", || {
-        let disk = FileDisk::open_unlocked(cluster.get_data_directory(REPLICA)).unwrap();
-        DirectoryMetadata::read_from(Arc::new(disk)).unwrap().reply_mark.op >= op
-    })
-    .await;
     drop(sender);
     wait_for_error(&mut cluster, REPLICA).await;
     cluster
@@ -98,7 +94,7 @@ pub(crate) fn start_with_fee(config: &Config, fee: u8) -> Replica {
 }
 
 #[tokio::test]
-async fn changed_logic_stops_until_it_is_reverted_or_accepted() {
+async fn changed_logic_is_refused_until_it_is_reverted_or_accepted() {
     for (has_checkpoint, is_accepted) in [(false, false), (true, false), (true, true)] {
         let (cluster, directory) =
             (create_crashed_cluster(has_checkpoint, None).await, create_directory());
@@ -106,12 +102,12 @@ async fn changed_logic_stops_until_it_is_reverted_or_accepted() {
         let source_directories = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
         let config =
             source_directories.create_cluster(directory.path(), &create_locations(1)).unwrap();
-        assert_changed_logic_stops(config, is_accepted).await;
+        assert_changed_logic_is_refused(config, is_accepted).await;
     }
 }
 
 #[tokio::test]
-async fn changed_logic_stops_after_a_restore_until_it_is_reverted_or_accepted() {
+async fn changed_logic_is_refused_after_a_restore_until_it_is_reverted_or_accepted() {
     for (has_checkpoint, is_accepted, is_online) in
         [(false, false, true), (true, true, true), (true, false, false)]
     {
@@ -126,23 +122,28 @@ async fn changed_logic_stops_after_a_restore_until_it_is_reverted_or_accepted() 
         let (repository, target) =
             (Repository::open(location).unwrap(), directory.path().join("restored"));
         let (config, _) = restore_backup(&repository, None, target, &create_locations(1)).unwrap();
-        assert_changed_logic_stops(config, is_accepted).await;
+        assert_changed_logic_is_refused(config, is_accepted).await;
     }
 }
 
-/// Asserts that a replay with a fee fails, and that one without a fee, or an accepted one, then succeeds.
-async fn assert_changed_logic_stops(mut config: Config, is_accepted: bool) {
+pub(crate) async fn keep_state(config: &Config) {
+    let operator = connect_client(&config.to_operator_config()).await;
+    operator.keep_state(REPLICA).await.unwrap();
+}
+
+/// Asserts that a replay with a fee is refused, and that one without a fee, or an accepted one, then succeeds.
+async fn assert_changed_logic_is_refused(config: Config, is_accepted: bool) {
     let replica = start_with_fee(&config, 7);
-    let result = tokio::time::timeout(TEST_TIMEOUT, replica.wait_async()).await;
-    let Ok(Err(ReplicaError::Fatal(FatalError::ReplayMismatch(mismatch)))) = result else {
-        panic!("expected ReplayMismatch, got {result:?}");
-    };
+    wait_until("the replay is refused", || {
+        matches!(replica.get_status().wait_reason, Some(WaitReason::Outvoted { .. }))
+    })
+    .await;
+    if is_accepted {
+        keep_state(&config).await;
+    }
     drop(replica);
 
     let fee = if is_accepted { 7 } else { 0 };
-    if is_accepted {
-        config.protocol.accepted_replay_op = mismatch.last_op.0;
-    }
     let _replica = start_with_fee(&config, fee);
     let answer = connect_client(&config).await.read("").await.unwrap();
     assert_eq!(get_count(&answer), 100 - u64::from(fee));

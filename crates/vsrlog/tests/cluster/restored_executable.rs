@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use vsrlog::backup::{BackupOptions, Repository, Survivors, create_backup, restore_backup};
-use vsrlog::{Config, OpNumber, Replica, ReplicaError, ReplicaId};
+use vsrlog::status::WaitReason;
+use vsrlog::{Config, ReplicaId};
 
-use crate::fixture::{create_directory, get_count};
-use crate::forced_replay::{Total, create_crashed_cluster, start_with_fee};
+use crate::fixture::{create_directory, get_count, wait_until};
+use crate::forced_replay::{Total, create_crashed_cluster, keep_state, start_with_fee};
 use crate::positions::{connect_client, create_locations};
 
 const REPLICA: ReplicaId = ReplicaId(0);
@@ -16,7 +17,8 @@ const DIRECTORY_VARIABLE: &str = "VSRLOG_TEST_SOURCE_DIRECTORY";
 const TEST_NAME: &str = "restored_executable::other_executable_needs_consent_to_replay";
 
 /// Creates the clusters `forced`, `restored` and `partial`, which replay a request of 100, and `empty`, which is
-/// restored to the op before that request. `partial` is restored to its op, from a backup with a later request.
+/// restored to the op before that request. `partial` is restored to its op, without its digest, from a backup with a later
+/// request.
 async fn create_clusters(directory: &Path) {
     let (location, locations) = (directory.join("backups"), create_locations(1));
     let mut cluster = create_crashed_cluster(true, Some(&location)).await;
@@ -34,8 +36,11 @@ async fn create_clusters(directory: &Path) {
     crate::survivors::remove_retirement_markers(&source);
     cluster.start_stopped_replicas_with(|_| Total::default()).unwrap();
     cluster.connect_client().await.unwrap().submit(vec![50]).await.unwrap();
-    create_backup(cluster.get_config(), source, &location, &BackupOptions::default()).unwrap();
-    restore_cluster("partial", Some(range.head.op));
+    create_backup(cluster.get_config(), &source, &location, &BackupOptions::default()).unwrap();
+    cluster.stop_all_replicas().unwrap();
+    let mut entries = vsrlog::read_log(&source).unwrap().map(Result::unwrap);
+    let request = entries.find(|entry| entry.get_body()[..] == [100]).unwrap();
+    restore_cluster("partial", Some(request.get_header().op));
     restore_cluster("empty", Some(range.checkpoint.head.op));
 }
 
@@ -43,39 +48,29 @@ async fn read_total(config: &Config, fee: u8) -> u64 {
     let _replica = start_with_fee(config, fee);
     let client = connect_client(config).await;
     let total = get_count(&client.read("").await.unwrap());
-    // The replica stops as in a crash. A commit waits for the earlier write that records the executable.
+    // The replica stops as in a crash.
     client.submit(vec![fee]).await.unwrap();
     total
-}
-
-fn start_expecting_refusal(config: &Config) -> OpNumber {
-    match Replica::start(config, REPLICA, Default::default(), Total::default()).map(drop) {
-        Err(ReplicaError::OtherExecutable { last_op }) => last_op,
-        result => panic!("expected OtherExecutable, got {result:?}"),
-    }
 }
 
 /// Runs in an executable other than the one that created the clusters in `directory`.
 async fn assert_consent_is_required(directory: &Path) {
     let load_config = |name| Config::load(directory.join(name)).unwrap();
     assert_eq!(read_total(&load_config("empty"), 7).await, 0);
-    // The recorded executable has finished this replay, so only its later crash needs consent.
-    let mut config = load_config("restored");
-    drop(start_with_fee(&config, 0));
-    config.protocol.accepted_executable_op = u64::MAX;
-    assert_eq!(read_total(&config, 0).await, 100);
-    for name in ["forced", "partial"] {
-        let mut config = load_config(name);
-        let last_op = start_expecting_refusal(&config);
-        config.protocol.accepted_executable_op = last_op.0 - 1;
-        assert_eq!(start_expecting_refusal(&config), last_op);
-        config.protocol.accepted_executable_op = last_op.0;
-        // This crash may precede the write that records the executable.
+    for name in ["restored", "forced", "partial"] {
+        let config = load_config(name);
         let replica = start_with_fee(&config, 0);
+        wait_until("the whole replay is applied and unconfirmed", || {
+            let status = replica.get_status();
+            status.wait_reason == Some(WaitReason::ReplayCheck)
+                && status.applied_op == status.head.op
+        })
+        .await;
+        // It fails unless the replay waits for the operator.
+        keep_state(&config).await;
         assert_eq!(get_count(&connect_client(&config).await.read("").await.unwrap()), 100);
         drop(replica);
         assert_eq!(read_total(&config, 0).await, 100);
-        assert_eq!(read_total(&load_config(name), 0).await, 100);
     }
 }
 

@@ -69,6 +69,11 @@ async fn submit_and_take_checkpoint(cluster: &Cluster, amount: u64) {
     take_checkpoint(cluster, op).await;
 }
 
+async fn submit_and_request_checkpoint(cluster: &Cluster, amount: u64) {
+    connect_client(cluster).await.submit(&amount).await.unwrap();
+    cluster.connect_operator().await.unwrap().request_checkpoint().await.unwrap();
+}
+
 async fn assert_calls_refused(cluster: &Cluster, ids: &[u8]) {
     let client = connect_client(cluster).await.with_timeout(Duration::from_secs(2));
     for id in ids.iter().copied().map(ReplicaId) {
@@ -95,10 +100,12 @@ async fn states_without_a_majority_refuse_calls_until_one_is_kept() {
     cluster.start_replica_with(ReplicaId(1), Default::default(), Bank::<1>::default()).unwrap();
     cluster.start_replica_with(ReplicaId(2), Default::default(), Bank::<2>::default()).unwrap();
     cluster.start_stopped_replicas().unwrap();
-    submit_and_take_checkpoint(&cluster, 100).await;
+    submit_and_request_checkpoint(&cluster, 100).await;
     assert_calls_refused(&cluster, &[0, 1, 2]).await;
 
     cluster.stop_all_replicas().unwrap();
+    cluster.start_replica_with(ReplicaId(1), Default::default(), Bank::<1>::default()).unwrap();
+    cluster.start_replica_with(ReplicaId(2), Default::default(), Bank::<2>::default()).unwrap();
     cluster.start_stopped_replicas().unwrap();
     assert_calls_refused(&cluster, &[0, 1, 2]).await;
 
@@ -113,7 +120,7 @@ async fn third_replica_ends_the_dispute_of_the_state_that_it_equals() {
     cluster.start_stopped_replicas().unwrap();
     cluster.wait_until_ready().unwrap();
     cluster.stop_replica(ReplicaId(2)).unwrap();
-    submit_and_take_checkpoint(&cluster, 100).await;
+    submit_and_request_checkpoint(&cluster, 100).await;
     assert_calls_refused(&cluster, &[0, 1]).await;
 
     cluster.start_stopped_replicas().unwrap();
@@ -132,7 +139,7 @@ async fn restored_majority_refuses_calls_beside_a_differing_state_that_kept_runn
         cluster.start_replica_with(id, Default::default(), Bank::<1>::default()).unwrap();
         cluster.wait_until_ready().unwrap();
     }
-    submit_and_take_checkpoint(&cluster, 100).await;
+    submit_and_request_checkpoint(&cluster, 100).await;
     assert_calls_refused(&cluster, &[0, 1, 2]).await;
 
     cluster.connect_operator().await.unwrap().keep_state(ReplicaId(2)).await.unwrap();

@@ -29,6 +29,8 @@ impl Replica {
             self.request_rules,
             &self.validation_service,
         );
+        self.append_digests(admission);
+        let context = create_context!(self);
         if context.has_clock_quorum() {
             admission.repeat_data_check(&context, &mut self.actions);
             self.append_admitted_entries(admission);
@@ -38,6 +40,28 @@ impl Replica {
             admission.pop_committed_response(&mut self.actions, commit)
         {
             self.send_response(entry_point, response);
+        }
+    }
+
+    /// `Digest` entries are exempt from every limit, because checkpoints wait for them. They do not advance log time.
+    fn append_digests(&mut self, admission: &mut Admission) {
+        while !admission.is_reconfiguring()
+            && let head = self.consensus.get_head()
+            && let Some(digest) = self.state.poll_digest_entry(
+                &create_context!(self),
+                &mut self.actions,
+                &mut admission.digest_schedule,
+                admission.checkpoint_schedule.get_last_checkpoint_op(),
+                head.op + 1,
+            )
+        {
+            let epoch = self.consensus.get_membership().get_epoch();
+            let view = self.consensus.get_view();
+            let entry = Entry::new(&head, epoch, view, head.timestamp, digest.to_content());
+            admission.record_appended(head.op + 1, entry.get_encoded_size());
+            let entries = EntryRange::from(entry);
+            self.consensus.append_own_entries(entries.clone(), &mut self.actions);
+            self.send_prepare(&entries, ReplicaSet::default());
         }
     }
 

@@ -339,8 +339,7 @@ impl Replica {
                 self.consensus.get_membership().get_epoch(),
                 self.consensus.get_view(),
             ),
-            resets_reply_checksum: head.op.0 > 0
-                && self.state.get_determinism().can_reset_reply_checksum(),
+            resets_reply_checksum: false,
             clock_jump_grace_ms: self.config.clock_jump_grace_ms,
             max_retained_reply_bytes: self.config.max_retained_reply_bytes as u64,
         };

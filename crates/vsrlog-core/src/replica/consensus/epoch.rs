@@ -167,12 +167,6 @@ impl Replica {
         self.epochs.is_joining = false;
         self.actions.request_step();
         self.peers.set_membership(self.consensus.get_membership());
-        // Within skipped epochs, a member may have been removed and added again.
-        if epoch.0 > own_epoch.0 + 1
-            || self.consensus.get_membership().iter_replicas().any(|id| !previous.contains(id))
-        {
-            self.state.record_member_addition();
-        }
         self.trace_event(if is_joining { TraceEvent::Joined } else { TraceEvent::EnteredEpoch });
         let continued_view = self.consensus.get_membership().find_continued_view();
         let view = view.max(continued_view.unwrap_or_default());

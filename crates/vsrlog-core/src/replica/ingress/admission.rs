@@ -47,6 +47,7 @@ use crate::replica::replication::batch_timer::BatchTimer;
 use crate::replica::state::StateManager;
 use crate::replica::state::checkpoint_schedule::CheckpointSchedule;
 use crate::replica::state::memory_limits::MemoryRefusals;
+use crate::replica::state::results::proposal::DigestSchedule;
 use crate::replica::time::log_time::LogTime;
 use crate::replica::time::timers::{TimerEntry, TimerSchedule};
 use crate::replica::window::ByteWindow;
@@ -182,6 +183,7 @@ pub(in crate::replica) struct Admission {
     unapplied_state: ByteWindow,
     pub(in crate::replica) memory_refusals: MemoryRefusals,
     pub(in crate::replica) checkpoint_schedule: CheckpointSchedule,
+    pub(in crate::replica) digest_schedule: DigestSchedule,
     validation: Validation,
     /// When the pending `Validate` command was issued, and the last op that the executor applies before it.
     check_start: (Instant, OpNumber),
@@ -525,6 +527,7 @@ impl Admission {
             batch_timer,
             timer_schedule,
             checkpoint_schedule,
+            digest_schedule,
             next_membership,
             is_reconfiguring,
             is_epoch_confirmed,
@@ -543,7 +546,13 @@ impl Admission {
             has_space,
         );
         let is_checkpoint_due = !*is_reconfiguring
-            && state.poll_checkpoint_due(context, actions, entry_points, checkpoint_schedule);
+            && state.poll_checkpoint_due(
+                context,
+                actions,
+                entry_points,
+                digest_schedule.get_checkpoint_op(),
+                checkpoint_schedule,
+            );
         if (queue.is_empty() || !batch_timer.poll_due(context, actions))
             && sessions.idle_ids.is_empty()
             && due_tick.is_none()

@@ -18,8 +18,7 @@
 use std::time::Duration;
 
 use vsrlog_format::message::{
-    CLIENT, EntryPoints, Heartbeat, Payload, RecoveryState, ReplayStage, ViewChangeReason,
-    ViewNotification,
+    CLIENT, EntryPoints, Heartbeat, Payload, RecoveryState, ViewChangeReason, ViewNotification,
 };
 use vsrlog_format::quorum::MAX_REPLICA_COUNT;
 use vsrlog_format::types::{ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, View};
@@ -124,7 +123,7 @@ impl Recommendation {
             .filter(|(_, heartbeat)| heartbeat.recovery_state == RecoveryState::Verified);
         let refusing = heartbeats
             .clone()
-            .filter(|(_, heartbeat)| state.get_determinism().is_sender_refusing(heartbeat));
+            .filter(|(_, heartbeat)| state.get_results().is_sender_refusing(heartbeat));
         let refusing: ReplicaSet = refusing.map(|(replica, _)| replica).collect();
         let backlogged = heartbeats.clone().filter(|(_, heartbeat)| heartbeat.is_backlogged);
         let backlogged: ReplicaSet = backlogged.map(|(replica, _)| replica).collect();
@@ -135,10 +134,10 @@ impl Recommendation {
         ops.sort_unstable();
         let median_op = ops[ops.len() / 2];
         // The primary measures the lag, because a replica that receives nothing does not know of its own.
-        for (replica, &Heartbeat { processed_op, is_lagging, is_degraded, replay, .. }) in
+        for (replica, &Heartbeat { processed_op, is_lagging, is_degraded, results, .. }) in
             heartbeats
         {
-            if replay.stage != ReplayStage::Finished {
+            if results.is_replaying {
                 continue;
             }
             let mark = &mut records[replica.to_index()].lag_mark;

@@ -129,7 +129,7 @@ impl Liveness {
         }
         if self.handover.is_shutting_down() {
             if let Some(successor) =
-                context.find_best_successor(|heartbeat| !heartbeat.replay.is_shutting_down)
+                context.find_best_successor(|heartbeat| !heartbeat.results.is_shutting_down)
             {
                 self.handover.offer_view(
                     context,

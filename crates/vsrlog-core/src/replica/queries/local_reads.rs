@@ -193,7 +193,7 @@ impl Queries {
         state: &StateManager,
     ) {
         if can_serve_polls(&context.to_read_only()) {
-            if state.get_replay_check().is_finished() {
+            if !state.get_results().is_replaying() {
                 self.execute_stale_reads(&context.to_read_only(), actions, state);
             }
             let (last_op, _) = state.get_apply_feed().get_identified_op(&context.to_read_only());

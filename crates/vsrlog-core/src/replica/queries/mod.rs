@@ -93,7 +93,7 @@ impl Queries {
         read_id: u64,
         query: Bytes,
     ) {
-        if state.get_determinism().can_serve_requests() {
+        if state.get_results().can_serve_requests() {
             let command = ExecutorCommand::Read { connection, read_id, query };
             actions.push_back(Action::Execute(command));
         } else {

@@ -271,7 +271,7 @@ impl Queries {
                 SessionId(0),
                 read_id,
             );
-        } else if state.get_replay_check().is_finished()
+        } else if !state.get_results().is_replaying()
             && context.reserve_read(&mut self.read_budget, Some(connection), query.len())
         {
             self.reads.waiting.push(PendingRead::Client { connection, read_id, query });

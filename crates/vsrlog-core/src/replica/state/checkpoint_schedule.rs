@@ -6,7 +6,7 @@
 //!
 //! The entry is *overdue* while the interval is used up and the previous checkpoint is not finished.
 //! The primary then spreads the remaining admissions over the time that this checkpoint still needs, so that the load
-//! adapts to the checkpoints without a gap in replies. At `max_checkpoint_overrun_bytes` the entry is appended anyway: the primary's executor
+//! adapts to the checkpoints without a gap in replies. At `max_checkpoint_overrun_bytes` the entry is appended once the log has the previous digest: the primary's executor
 //! waits at it, and a peer that has finished takes over. `journal/bounded-memory.md` has the figures.
 //!
 //! A backup stops applying at the entry until its own previous checkpoint is finished, and its clients wait meanwhile. So
@@ -116,6 +116,10 @@ impl CheckpointSchedule {
         *self = Self { last_checkpoint_op: op, is_paused, has_early_checkpoint, ..Self::default() };
     }
 
+    pub(in crate::replica) fn get_last_checkpoint_op(&self) -> OpNumber {
+        self.last_checkpoint_op
+    }
+
     pub(in crate::replica) fn request_checkpoint(&mut self) {
         self.is_requested = true;
     }
@@ -163,13 +167,11 @@ impl StateManager {
         self.checkpoints.chunk_bytes + u64::from(self.history.has_segments()) * SEGMENT_COST_BYTES
     }
 
-    /// Returns the op after which this replica's replay, shutdown or verdict needs a `Checkpoint` entry, or zero.
+    /// Returns the op from which on this replica's results or shutdown need a `Checkpoint` entry, or zero.
     fn get_own_uncaptured_op(&self, context: &StepContext) -> OpNumber {
-        let replay_op = self.replay_check.find_uncaptured_op(self.apply_feed.get_sent_op());
-        replay_op
+        self.find_uncaptured_result_op(context)
             .max(self.find_shutdown_op(context))
             .unwrap_or_default()
-            .max(self.determinism.get_uncaptured_op())
     }
 
     /// Returns the same for this replica's heartbeats. They relay the needs of the peers without a link to the primary.
@@ -180,13 +182,13 @@ impl StateManager {
             .filter(|&(id, heartbeat)| {
                 is_relay && id != primary && !heartbeat.linked.contains(primary)
             })
-            .map(|(_, heartbeat)| heartbeat.replay.uncaptured_op)
+            .map(|(_, heartbeat)| heartbeat.results.uncaptured_op)
             .fold(self.get_own_uncaptured_op(context), OpNumber::max)
     }
 
     fn is_checkpoint_awaited(&self, context: &StepContext) -> bool {
         let peer_ops =
-            context.peers.iter_linked().map(|(_, heartbeat)| heartbeat.replay.uncaptured_op);
+            context.peers.iter_linked().map(|(_, heartbeat)| heartbeat.results.uncaptured_op);
         peer_ops.fold(self.get_own_uncaptured_op(context), OpNumber::max)
             > self.apply_feed.get_last_checkpoint_op()
     }
@@ -206,11 +208,13 @@ impl StateManager {
     }
 
     /// Returns whether the primary appends a `Checkpoint` entry now. A full log or disk needs one early.
+    /// `certified_op` is that of the last checkpoint whose digest it has appended.
     pub(in crate::replica) fn poll_checkpoint_due(
         &self,
         context: &StepContext,
         actions: &mut Actions,
         entry_points: ReplicaSet,
+        certified_op: OpNumber,
         schedule: &mut CheckpointSchedule,
     ) -> bool {
         schedule.is_paused = self.is_shutdown_final(context);
@@ -242,7 +246,13 @@ impl StateManager {
         if is_due && is_previous_finished {
             return true;
         }
-        if schedule.uncaptured_bytes >= interval_bytes + max_overrun_bytes {
+        // An executor that waits at the entry must have passed the digest of the previous checkpoint.
+        let previous_op = schedule.last_checkpoint_op.max(self.apply_feed.get_last_checkpoint_op());
+        let is_previous_settled = !context.config.checks_replay
+            || self.results.is_checkpoint_logged(previous_op)
+            || previous_op
+                <= certified_op.max(context.consensus.get_log().get_checkpoint().head.op);
+        if schedule.uncaptured_bytes >= interval_bytes + max_overrun_bytes && is_previous_settled {
             actions.trace_event(TraceEvent::ReachedCheckpointOverrun);
             return true;
         }

@@ -258,7 +258,7 @@ impl StateManager {
             && self.disk_space.own.disk == DiskState::Exhausted
             && self.checkpoints.is_job_blocked();
         let is_deterministic = !context.config.checks_replay || context.config.has_verified_logic;
-        if !is_blocked || !is_deterministic || self.determinism.find_divergence().is_some() {
+        if !is_blocked || !is_deterministic || self.results.find_divergence().is_some() {
             return 0;
         }
         let unsaved_ops = context.consensus.get_log().get_checkpoint().head.op + 1

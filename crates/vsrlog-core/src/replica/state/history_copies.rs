@@ -131,7 +131,7 @@ impl StateManager {
             && damaged_op != Some(applied_op + 1)
             || self.checkpoints.is_job_advancing();
         self.history.must_verify_sources &= self.state_transfer.is_active();
-        if !can_compute || !has_work {
+        if !can_compute || !has_work || self.is_save_refused() {
             return false;
         }
         let source_replicas = self.find_history_sources(context, None);
@@ -146,7 +146,7 @@ impl StateManager {
         let quorum = context.consensus.get_membership().get_replication_quorum();
         // A replay that needs a peer's checkpoint saves none, however long the transfer waits.
         let relies_on_reports =
-            voter_count >= quorum && self.replay_check.find_required_op().is_none();
+            voter_count >= quorum && self.find_replacement_op(context).is_none();
         self.history.must_verify_sources = relies_on_reports && self.may_have_history(context);
         let is_progressing = now - progress_at < COMPUTATION_TIMEOUT;
         relies_on_reports && is_progressing

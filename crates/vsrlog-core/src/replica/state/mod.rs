@@ -7,17 +7,13 @@ pub(super) mod apply;
 pub(super) mod checkpoint_schedule;
 pub(super) mod checkpoints;
 pub(super) mod chunks;
-pub(super) mod determinism;
 pub(super) mod disk_space;
 pub(super) mod history_copies;
 pub(super) mod history_upkeep;
 pub(super) mod memory_limits;
-mod output_check;
 mod removal_check;
-pub(super) mod replay;
-pub(super) mod replay_check;
-mod replay_consent;
 pub(super) mod required_log;
+pub(super) mod results;
 pub(super) mod shutdown_checkpoint;
 pub(super) mod state_transfer;
 
@@ -34,14 +30,11 @@ use crate::replica::context::StepContext;
 use crate::replica::state::apply::ApplyFeed;
 use crate::replica::state::checkpoints::Checkpoints;
 use crate::replica::state::chunks::ChunkFetcher;
-use crate::replica::state::determinism::Determinism;
 use crate::replica::state::disk_space::DiskSpace;
 use crate::replica::state::history_upkeep::HistoryUpkeep;
 use crate::replica::state::memory_limits::MemoryLimits;
-use crate::replica::state::output_check::OutputCheck;
-use crate::replica::state::replay::ReplyMarks;
-use crate::replica::state::replay_check::ReplayCheck;
 use crate::replica::state::required_log::RequiredLog;
+use crate::replica::state::results::Results;
 use crate::replica::state::shutdown_checkpoint::ShutdownCheckpoint;
 use crate::replica::state::state_transfer::StateTransfer;
 
@@ -49,12 +42,9 @@ use crate::replica::state::state_transfer::StateTransfer;
 pub(super) struct StateManager {
     apply_feed: ApplyFeed,
     checkpoints: Checkpoints,
-    replay_check: ReplayCheck,
-    reply_marks: ReplyMarks,
-    output_check: OutputCheck,
+    results: Results,
     state_transfer: StateTransfer,
     required_log: RequiredLog,
-    determinism: Determinism,
     disk_space: DiskSpace,
     memory_limits: MemoryLimits,
     history: HistoryUpkeep,
@@ -75,12 +65,9 @@ impl StateManager {
         Self {
             apply_feed: ApplyFeed::default(),
             checkpoints: Checkpoints::default(),
-            replay_check: ReplayCheck::new(stored, &options.config),
-            reply_marks: ReplyMarks::new(stored, &options.config),
-            output_check: OutputCheck::default(),
+            results: Results::new(stored, &options.config),
             state_transfer: StateTransfer::default(),
             required_log: RequiredLog::default(),
-            determinism: Determinism::new(options.id, stored, &options.config),
             disk_space: DiskSpace::default(),
             memory_limits: MemoryLimits::new(options.memory_estimator),
             history: HistoryUpkeep::default(),
@@ -101,12 +88,12 @@ impl StateManager {
         &self.checkpoints
     }
 
-    pub(super) fn get_replay_check(&self) -> &ReplayCheck {
-        &self.replay_check
+    pub(super) fn get_results(&self) -> &Results {
+        &self.results
     }
 
-    pub(super) fn get_reply_marks(&self) -> &ReplyMarks {
-        &self.reply_marks
+    pub(super) fn get_results_mut(&mut self) -> &mut Results {
+        &mut self.results
     }
 
     pub(super) fn get_state_transfer(&self) -> &StateTransfer {
@@ -115,10 +102,6 @@ impl StateManager {
 
     pub(super) fn get_required_log(&self) -> &RequiredLog {
         &self.required_log
-    }
-
-    pub(super) fn get_determinism(&self) -> &Determinism {
-        &self.determinism
     }
 
     pub(super) fn get_disk_space(&self) -> &DiskSpace {
@@ -137,10 +120,6 @@ impl StateManager {
         self.op_gaps.as_ref()
     }
 
-    pub(super) fn record_member_addition(&mut self) {
-        self.determinism.record_member_addition();
-    }
-
     /// Returns a heartbeat with the fields of this directory, and defaults in the others.
     pub(super) fn describe_state(&self, context: &StepContext) -> Heartbeat {
         let pinned = self.state_transfer.get_pinned_checkpoint();
@@ -153,21 +132,14 @@ impl StateManager {
             checkpoint_digest: self.checkpoints.get_checkpoint_digest(context),
             pinned_manifest: pinned.manifest,
             pinned_head: pinned.head,
-            replay: self.describe_replay(context),
+            results: self.describe_results(context),
             history: self.describe_history(context).into(),
             lacks_history: self.lacks_history(context),
-            reply_marks: self.determinism.get_own_marks(),
-            origin: self.determinism.get_origin(),
-            verdict: (self.determinism.describe_verdict(context.config))
-                .with_recorded_executable(self.replay_check.describe_recorded_executable()),
             has_space: self.disk_space.has_space(),
             max_checkpoint_interval_bytes: self.disk_space.get_reported_interval_bytes(),
             max_in_flight_bytes: self.disk_space.get_own_in_flight_bytes(),
             unsaved_memory_limit: self.memory_limits.get_reported_unsaved_limit(),
             state_memory_limit: self.memory_limits.get_reported_state_limit(),
-            is_checkpoint_captured: self.checkpoints.captured
-                == Some(*context.consensus.get_log().get_checkpoint()),
-            is_state_independent: self.determinism.is_independent(),
             is_checkpoint_requested: checkpoint_schedule::has_early_checkpoint(context),
             has_preserved_log: self.required_log.has_preserved_log(),
             ..Heartbeat::default()

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use vsrlog_format::message::{Heartbeat, ReplayStage};
+use vsrlog_format::message::Heartbeat;
 use vsrlog_format::types::{Instant, OpNumber};
 
 use crate::replica::context::StepContext;
@@ -21,8 +21,6 @@ const MAX_DELAY: Duration = Duration::from_secs(8);
 const MIN_CHECKPOINT_BYTES_PER_S: u64 = 8 << 20;
 /// It ends before the kill after 60 s of the supervisors in `deploy/`.
 const MAX_EXTENDED_DELAY: Duration = Duration::from_secs(50);
-/// How long a silent peer may still confirm the checkpoint. A busy machine can exceed the suspicion timeout.
-const MAX_PEER_SILENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub(in crate::replica) struct ShutdownCheckpoint {
@@ -57,7 +55,7 @@ impl StateManager {
         let peers = context
             .peers
             .iter_linked()
-            .map(|(id, heartbeat)| (id, heartbeat.replay.is_shutting_down));
+            .map(|(id, heartbeat)| (id, heartbeat.results.is_shutting_down));
         let replicas = peers.chain([(context.id, self.shutdown_checkpoint.is_some())]);
         if !replicas.clone().any(|(_, is_leaving)| is_leaving) {
             return false;
@@ -77,35 +75,14 @@ impl StateManager {
     }
 
     fn can_save_checkpoint(&self, context: &StepContext, health: &Health) -> bool {
-        self.replay_check.is_finished()
+        !self.results.is_replaying()
+            && self.results.can_serve_requests()
             && self.disk_space.has_space()
             && context.consensus.get_log().is_complete()
             && !health.is_disk_stalled(context)
             && !self.checkpoints.is_job_blocked()
             && !self.checkpoints.is_executor_blocked()
             && (!health.is_executor_stalled(context) || self.apply_feed.is_waiting_for_checkpoint())
-    }
-
-    /// Returns whether this replica awaits a peer's digest of the saved checkpoint, or a peer awaits its own. The stored
-    /// confirmation lets the next boot, or a backup, use that checkpoint without those peers.
-    fn is_confirmation_pending(&self, context: &StepContext) -> bool {
-        let saved_op = context.consensus.get_log().get_checkpoint().head.op;
-        let is_confirmed = self.determinism.get_confirmed_op() >= saved_op;
-        // The comparison follows the save within the same job.
-        let may_be_confirmed = is_confirmed || !self.checkpoints.can_capture();
-        context.peers.iter_last_heartbeats().any(|(id, heartbeat)| {
-            let age = context.peers.find_heartbeat_age(id, context.clock);
-            let is_working = context.consensus.get_membership().has_weight(id)
-                && age.is_some_and(|age| *age.start() < MAX_PEER_SILENCE)
-                && heartbeat.replay.stage == ReplayStage::Finished
-                && heartbeat.has_space
-                && !heartbeat.is_disk_stalled;
-            let is_peer_unconfirmed = heartbeat.checkpoint.head.op == saved_op
-                && heartbeat.verdict.find_confirmed_op().is_some_and(|op| op < saved_op);
-            is_working
-                && (!is_confirmed && heartbeat.checkpoint.head.op < saved_op
-                    || may_be_confirmed && is_peer_unconfirmed)
-        })
     }
 
     fn compute_max_delay(&self, context: &StepContext, shutdown: ShutdownCheckpoint) -> Duration {
@@ -117,13 +94,13 @@ impl StateManager {
     }
 
     /// Returns the last request if the time limit of a final shutdown has expired before a checkpoint covered it, and
-    /// another executable would need the consent to replay it.
+    /// another executable could not replay it.
     pub(in crate::replica) fn find_unsaved_shutdown_op(
         &self,
         context: &StepContext,
     ) -> Option<OpNumber> {
         let (shutdown, op) = (self.shutdown_checkpoint?, self.apply_feed.get_last_request_op());
-        let is_unsaved = context.config.may_need_consent()
+        let is_unsaved = context.config.holds_results()
             && self.is_shutdown_final(context)
             && context.get_now() - shutdown.started_at >= self.compute_max_delay(context, shutdown)
             && op > context.consensus.get_log().get_checkpoint().head.op;
@@ -145,18 +122,17 @@ impl StateManager {
         }
         let (feed, saved_op) =
             (&self.apply_feed, context.consensus.get_log().get_checkpoint().head.op);
-        let is_confirmation_pending = self.is_confirmation_pending(context);
         if !has_quorum {
-            // No entry can follow, but a committed `Checkpoint` entry needs no peer.
-            return feed.get_last_checkpoint_op() > saved_op
-                || feed.get_sent_op() < context.consensus.get_commit()
-                || is_confirmation_pending;
+            // No entry can follow, but a checkpoint whose digest is committed needs no peer.
+            let op = feed.get_last_checkpoint_op();
+            return op > saved_op && self.results.is_checkpoint_logged(op)
+                || feed.get_sent_op() < context.consensus.get_commit();
         }
         let heartbeats = context.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
         let mut remaining =
-            heartbeats.clone().filter(|heartbeat| !heartbeat.replay.is_shutting_down).peekable();
-        let is_last_witness = remaining.peek().is_some()
-            && remaining.all(|heartbeat| heartbeat.replay.stage != ReplayStage::Finished);
+            heartbeats.clone().filter(|heartbeat| !heartbeat.results.is_shutting_down).peekable();
+        let is_last_witness =
+            remaining.peek().is_some() && remaining.all(|heartbeat| heartbeat.results.is_replaying);
         if is_last_witness {
             return true;
         }
@@ -164,15 +140,17 @@ impl StateManager {
             && feed.get_sent_op() == context.consensus.get_head().op;
         let is_recent = delay < context.get_witness_timeout();
         if self.is_shutdown_final(context) {
-            // A peer takes the checkpoint only if it learns that the entry is committed.
-            let is_awaited = heartbeats.clone().any(|heartbeat| heartbeat.commit < saved_op);
+            // A peer saves the checkpoint only if it learns that its digest is committed.
+            let is_awaited = heartbeats
+                .clone()
+                .any(|heartbeat| heartbeat.commit < feed.get_last_awaited_op().max(saved_op));
             let working = context
                 .peers
                 .iter_linked()
                 .filter(|(_, heartbeat)| heartbeat.has_space && !heartbeat.is_disk_stalled);
             let can_commit = context.count_voters_with_self(working.map(|(id, _)| id))
                 >= context.consensus.get_membership().get_replication_quorum();
-            return !is_saved && can_commit || is_awaited && is_recent || is_confirmation_pending;
+            return !is_saved && can_commit || is_awaited && is_recent;
         }
         // Of two replicas that shut down at the same time, at least one learns of the other.
         let has_echoed = |heartbeat: &Heartbeat| {
@@ -180,6 +158,6 @@ impl StateManager {
         };
         let is_checkpoint_pending =
             !is_saved && (saved_op < shutdown.optional_op || !heartbeats.clone().all(has_echoed));
-        is_recent && (is_checkpoint_pending || is_confirmation_pending)
+        is_recent && is_checkpoint_pending
     }
 }

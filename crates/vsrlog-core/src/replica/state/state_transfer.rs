@@ -265,7 +265,6 @@ impl StateManager {
             return None;
         }
         if !context.consensus.get_log().is_complete()
-            || self.determinism.is_superseded()
             || self.chunk_repair.get_idle_time(context.get_now()) >= get_stall_timeout(context)
         {
             return Some(OpNumber(1));
@@ -273,7 +272,7 @@ impl StateManager {
         if let Some(op) = self.find_op_after_full_log(context) {
             return Some(op);
         }
-        if let Some(op) = self.replay_check.find_required_op() {
+        if let Some(op) = self.find_replacement_op(context) {
             return Some(op);
         }
         // Damage to applied entries is harmless: the next checkpoint makes them obsolete.
@@ -290,11 +289,12 @@ impl StateManager {
             .max(context.consensus.get_log().get_lowest_checkpoint_op());
         // Another checkpoint at the op of the saved one has diverged, and its segments overwrite the saved
         // ones. If the peer lacks one, it may be lost, while the saved state may still be repaired.
-        // That is no reason to keep a state that an operator has discarded.
+        // That is no reason to keep a state that is refuted, or that an operator has discarded.
         let saved_op = context.consensus.get_log().get_checkpoint().head.op;
-        let protected_op = (!self.determinism.is_superseded()).then_some(saved_op);
+        let protected_op =
+            (!self.results.is_superseded() && !self.results.is_refuted()).then_some(saved_op);
         let heartbeats = (context.peers.iter_linked().map(|(_, heartbeat)| heartbeat))
-            .filter(|heartbeat| self.determinism.is_usable_source(heartbeat));
+            .filter(|heartbeat| self.results.is_usable_source(heartbeat));
         let mut usable: Vec<_> = (heartbeats.clone())
             .filter(|heartbeat| {
                 Some(heartbeat.checkpoint.head.op) != protected_op || !heartbeat.lacks_history
@@ -305,28 +305,19 @@ impl StateManager {
                     && checkpoint != context.consensus.get_log().get_checkpoint()
             })
             .collect();
-        // A later checkpoint may be that of a wrong minority.
-        let is_confirmed = |checkpoint: &CheckpointDescriptor| {
-            self.replay_check.is_confirmed_replacement(checkpoint.head.op)
-        };
-        if self.state_transfer.abandoned.is_none() && usable.iter().any(is_confirmed) {
-            usable.retain(is_confirmed);
-        }
-        // A copy would confirm an unproven checkpoint. The replay from an earlier one compares it instead.
-        let is_proven = |checkpoint: &CheckpointDescriptor| {
+        // An uncertified checkpoint may be that of a wrong minority. The replay from an earlier one compares it instead.
+        let is_certified = |checkpoint: &CheckpointDescriptor| {
             heartbeats.clone().any(|heartbeat| {
-                heartbeat.checkpoint == *checkpoint
-                    && !self.is_checkpoint_unproven(context, heartbeat)
+                heartbeat.checkpoint == *checkpoint && !heartbeat.results.is_checkpoint_uncertified
             })
         };
-        if self.state_transfer.abandoned.is_none() && usable.iter().any(is_proven) {
-            usable.retain(is_proven);
+        if self.state_transfer.abandoned.is_none() && usable.iter().any(is_certified) {
+            usable.retain(is_certified);
         }
         // Of several checkpoints at one op, that of a single replica is the likeliest to be wrong.
         let get_rank = |checkpoint: &CheckpointDescriptor| {
-            let source_replicas = (heartbeats.clone()).filter(|heartbeat| {
-                heartbeat.checkpoint == *checkpoint && heartbeat.verdict.find_verdict().is_none()
-            });
+            let source_replicas =
+                (heartbeats.clone()).filter(|heartbeat| heartbeat.checkpoint == *checkpoint);
             (checkpoint.head.op, source_replicas.count(), checkpoint.manifest)
         };
         usable.sort_by_key(get_rank);
@@ -347,7 +338,7 @@ impl StateManager {
     ) {
         let op = checkpoint.head.op;
         actions.trace_event(TraceEvent::BeganStateTransfer);
-        self.determinism.record_transfer(checkpoint.manifest);
+        self.results.record_transfer(checkpoint.manifest);
         let state = &mut self.state_transfer;
         (state.abandoned, state.highest_op) = (None, state.highest_op.max(op));
         state.begun_count += u64::from(
