@@ -204,6 +204,16 @@ fn admission_slows_for_healthy_voters_of_two_zones() {
 }
 
 #[test]
+fn admission_stays_slow_after_the_slow_voters_have_caught_up() {
+    let (mut cluster, _) = run_with_slow_replicas(&[(D, 80), (E, 80), (F, 80)]);
+
+    for _ in 0..40 {
+        offer_load(&mut cluster, ClientId(0), 1);
+        assert!(compute_lag_s(&cluster, F) < 2.5, "{cluster}");
+    }
+}
+
+#[test]
 fn slow_zone_or_faulty_replicas_do_not_slow_admission() {
     for percents in [&[(F, 70)][..], &[(E, 70), (F, 70)], &[(D, 20), (F, 70)]] {
         let (mut cluster, client) = start_with_options(create_short_log_options(RANGE_BYTES));

@@ -58,7 +58,8 @@ pub(in crate::replica) struct LagPacing {
     positions: VecDeque<(OpNumber, u64)>,
     /// The start of the period, with the position of the head at that time.
     period_start: Option<(Instant, u64)>,
-    /// The position of each member that lagged at that time, and its average rate since it began to lag.
+    /// The position at that time of each member that lagged then or under the current limit, and its average rate
+    /// while it lagged.
     lagging_members: BTreeMap<ReplicaId, (u64, Option<f64>)>,
     reference_bytes_per_s: f64,
     /// Whether the primary or several other entry points had a backlog at the reference rate.
@@ -125,15 +126,21 @@ impl LagPacing {
         }
         // With a short checkpoint interval, the entries in transit alone can exceed it.
         let min_position = start_position.min(self.head_position.saturating_sub(max_lag_bytes));
+        // A member that has lagged counts from half of that lag on, for as long as admission is limited. Otherwise the
+        // limit would rise for several periods until the member has a rate again, and could end meanwhile.
+        let min_known_position = min_position.midpoint(self.head_position);
         let (previous_samples, mut rates) = (std::mem::take(&mut self.lagging_members), Vec::new());
         for &Member { id, domain, processed_op } in members {
-            let Some(position) =
-                self.find_position(processed_op).filter(|&position| position < min_position)
-            else {
+            let Some(position) = self.find_position(processed_op) else { continue };
+            let previous_sample = previous_samples.get(&id).copied();
+            let is_known = previous_sample.is_some() && self.limit_bytes_per_s.is_some();
+            if position >= if is_known { min_known_position } else { min_position } {
+                let sample = previous_sample.filter(|_| is_known);
+                self.lagging_members.extend(sample.map(|(_, rate)| (id, (position, rate))));
                 continue;
-            };
+            }
             let mut average_rate = None;
-            if let Some(&(previous_position, previous_rate)) = previous_samples.get(&id) {
+            if let Some((previous_position, previous_rate)) = previous_sample {
                 let rate = to_rate(position.saturating_sub(previous_position));
                 let average =
                     previous_rate.map_or(rate, |average| average + RATE_WEIGHT * (rate - average));

@@ -91,7 +91,8 @@ impl StateManager {
             is_blocked: self.checkpoints.is_executor_blocked()
                 || self.checkpoints.is_job_blocked()
                 || self.state_transfer.is_active()
-                || self.apply_feed.is_entry_unavailable(),
+                || self.apply_feed.is_entry_unavailable()
+                || self.apply_feed.is_waiting_for_checkpoint() && self.is_save_refused(),
             is_disputed: results.dispute.is_some(),
             is_checkpoint_uncertified: !(results.record)
                 .certifies_checkpoint(context.consensus.get_log().get_checkpoint()),
@@ -284,6 +285,15 @@ impl StateManager {
         if context.config.checks_replay && results.first_held_op.replace(first_op) != Some(first_op)
         {
             actions.push_back(Action::Execute(ExecutorCommand::HoldOutput { first_op }));
+        }
+    }
+
+    /// Returns the last applied op whose replies do not wait for a `Digest` entry.
+    pub(in crate::replica) fn get_answered_op(&self) -> OpNumber {
+        let last_result_op = self.results.lineage.marks.get_latest().op;
+        match self.results.first_held_op {
+            Some(op) if (OpNumber(1)..=last_result_op).contains(&op) => OpNumber(op.0 - 1),
+            _ => self.apply_feed.get_applied_op(),
         }
     }
 
