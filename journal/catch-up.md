@@ -41,3 +41,9 @@ The parts were not measured separately on real processes. Each has a planted bug
 ## Not done
 
 - The gap has one source at a time, so a replica cannot catch up while the log is faster than any one peer's spare uplink.
+
+## The limit ended while the voters were still slow
+
+With three voters at 70% of the load, their lag was a sawtooth from 1.3 to 4.2 s. A voter that had caught up lost its measured rate, so the limit rose by half in each of the periods
+that it took to lag and to be measured again. In the second cycle the limit ended meanwhile, and the clients' backlog put the voters 23 s behind within a second.
+The primary now remembers the rate while the limit lasts, and applies it as soon as the voter is slower than the log. At 80%, the lag then stays between 0.3 and 1.8 s. A lower threshold alone still reached 3.2 s.

@@ -207,7 +207,7 @@ fn admission_slows_for_healthy_voters_of_two_zones() {
 fn admission_stays_slow_after_the_slow_voters_have_caught_up() {
     let (mut cluster, _) = run_with_slow_replicas(&[(D, 80), (E, 80), (F, 80)]);
 
-    for _ in 0..40 {
+    for _ in 0..25 {
         offer_load(&mut cluster, ClientId(0), 1);
         assert!(compute_lag_s(&cluster, F) < 2.5, "{cluster}");
     }

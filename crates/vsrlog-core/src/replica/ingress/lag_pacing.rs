@@ -126,17 +126,20 @@ impl LagPacing {
         }
         // With a short checkpoint interval, the entries in transit alone can exceed it.
         let min_position = start_position.min(self.head_position.saturating_sub(max_lag_bytes));
-        // A member that has lagged counts from half of that lag on, for as long as admission is limited. Otherwise the
-        // limit would rise for several periods until the member has a rate again, and could end meanwhile.
+        // While admission is limited, a member that has lagged counts with half of that lag, or as soon as it is slower
+        // than the log. Otherwise the limit would rise until the member has a rate again, and could end meanwhile.
         let min_known_position = min_position.midpoint(self.head_position);
+        let min_progress = (ADMITTED_SHARE * (self.head_position - start_position) as f64) as u64;
         let (previous_samples, mut rates) = (std::mem::take(&mut self.lagging_members), Vec::new());
         for &Member { id, domain, processed_op } in members {
             let Some(position) = self.find_position(processed_op) else { continue };
             let previous_sample = previous_samples.get(&id).copied();
-            let is_known = previous_sample.is_some() && self.limit_bytes_per_s.is_some();
-            if position >= if is_known { min_known_position } else { min_position } {
-                let sample = previous_sample.filter(|_| is_known);
-                self.lagging_members.extend(sample.map(|(_, rate)| (id, (position, rate))));
+            let known_sample = previous_sample.filter(|_| self.limit_bytes_per_s.is_some());
+            let required_position = known_sample.map_or(min_position, |(previous_position, _)| {
+                min_known_position.max(previous_position + min_progress)
+            });
+            if position >= required_position {
+                self.lagging_members.extend(known_sample.map(|(_, rate)| (id, (position, rate))));
                 continue;
             }
             let mut average_rate = None;
