@@ -36,3 +36,17 @@ One run each, on a host with a load average above 100.
 
 On a simulated link of 6 Mbit/s, with 15 clients, requests of 4 kB, timeouts of 300 ms and 17 times the capacity, only 51% of the capacity was answered in time. The cause was not isolated; replies
 wait on the same link, which the entry point does not see. The test has three times that bandwidth, which is what its stated capacity needs.
+
+## The primary's own bodies starved the other entry points
+
+With full batches, the result depended on the simulator's seed. The primary kept up to 40 ms of its own bodies on its link, and every header waited behind them. That used up
+the latency that the other entry points allow themselves, so they admitted as little as a third of what their links carry. These are the timely shares of the capacity at twice the load, for four seeds.
+
+| Design | Shares |
+|---|---|
+| A queue delay of 40 ms for the primary's own bodies | 74%, 94%, 99%, 87% |
+| The same, and each entry point admits half a request more | 105%, 94%, 99%, 91%, but 77% to 79% at ten times the load |
+| 10 ms, which is still two batches | 74%, 94%, 99%, 87% |
+| **None, once the primary sends the headers of other entry points** | 90%, 102%, 107%, 117%, and 93% to 100% at ten times the load |
+
+The capacity is that of a run without timeouts, which has the same defect. The first figure of the last row is 89.5%, just below the bound.
