@@ -49,7 +49,8 @@ def check_hold(case):
         previous_op = cluster.get_checkpoint_op(owner)
         client.create_transfers([Transfer(generate_transfer_id(), 1, 2, 1, 1)])
         cluster.run_command("delete-history", "--before-op", 1)
-        wait_until(lambda: cluster.get_checkpoint_op(owner) > previous_op, 15, "no checkpoint")
+        # A checkpoint without a digest is saved after a minute.
+        wait_until(lambda: cluster.get_checkpoint_op(owner) > previous_op, 75, "no checkpoint")
     elif not IS_CONTROL:
         replicas = range(2)
     hold = Transfer(generate_transfer_id(), 1, 2, 50, 1, flags=PENDING, timeout_s=TIMEOUT_S)

@@ -192,7 +192,11 @@ def check_upgraded_majority(release: str, upgrade: Upgrade) -> None:
         cluster.stop_replicas([replica], signal.SIGTERM)
         upgrade.start_release(replica, release)
         upgrade.check_ready()
-    upgrade.submit_job()
+    if release == "reply_value" and not IS_CONTROL:
+        # The replicas differ in this reply, so it waits for `keep-state`.
+        upgrade.start_client(1)
+    else:
+        upgrade.submit_job()
     if not IS_CONTROL:
         upgrade.check_disputed()
         cluster.stop_replicas([primary], signal.SIGTERM)

@@ -28,6 +28,15 @@ def check_balance(cluster: Cluster, replica: int, may_stop: bool) -> str:
     return balance
 
 
+def is_replay_refused(cluster: Cluster, group: list[int]) -> bool:
+    """Unless a quorum has the confirmed results, the replicas keep running and answer nothing."""
+    if any(cluster.read_from(replica, VSRLOG_TIMEOUT_MS="5000") for replica in group):
+        return False
+    rows = cluster.get_status()["replicas"]
+    reasons = [(rows[replica]["status"] or {}).get("wait_reason") or {} for replica in group]
+    return {reason.get("kind") for reason in reasons} <= {"replay_check", "outvoted", "diverged"}
+
+
 def check_restart(groups: list[list[int]], stop_signal: signal.Signals) -> None:
     replicas = [replica for group in groups for replica in group]
     name = f"{len(replicas)}-replicas-{len(groups)}-groups-{stop_signal.name}"
@@ -41,7 +50,11 @@ def check_restart(groups: list[list[int]], stop_signal: signal.Signals) -> None:
         cluster.stop_replicas(group, stop_signal)
         for replica in group:
             cluster.start_replica(replica, FEE="0" if IS_CONTROL else "7")
-        outcomes += [check_balance(cluster, replica, may_stop=not IS_CONTROL) for replica in group]
+        if 2 * len(group) > len(replicas) and not IS_CONTROL and is_replay_refused(cluster, group):
+            outcomes += ["refused"] * len(group)
+            cluster.stop_replicas(group)
+        else:
+            outcomes += [check_balance(cluster, replica, not IS_CONTROL) for replica in group]
         cluster.start_replicas(
             [replica for replica in group if not cluster.is_running(replica)]
         ).wait_until_ready()

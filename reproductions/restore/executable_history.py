@@ -5,7 +5,7 @@ import os
 import shutil
 from pathlib import Path
 
-from support import ProductFault, SetupError, create_cluster, wait_until
+from support import ProductFault, SetupError, create_cluster
 
 
 def select_build(cluster, fee):
@@ -60,7 +60,7 @@ def create_backup(cluster, replica_id):
 
 
 def check_restore(directory, op, expected_balance, executing_fee, other_fee):
-    """Restores to `op` once for each build. A build may refuse to start, but must not serve another balance."""
+    """Restores to `op` once for each build. The other build may refuse clients, but must not serve another balance."""
     outcomes = {}
     for fee in (executing_fee, other_fee):
         cluster = create_service(directory / f"restored-{fee}", fee)
@@ -74,11 +74,9 @@ def check_restore(directory, op, expected_balance, executing_fee, other_fee):
             continue
         print(f"warnings of restore: {result.stderr.strip()!r}")
         cluster.start_replicas(0, 1, 2)
-        if wait_until(
-            lambda: all(process.poll() is not None for process in cluster.replicas.values()), 4
-        ):
+        status = cluster.run_command("status", "--wait-s", 10)
+        if fee == other_fee and status.stdout.count("start the previous binary") == 3:
             outcomes[fee] = "refused"
-            print(cluster.read_log(0).strip().splitlines()[-1])
         else:
             cluster.wait_until_ready()
             outcomes[fee] = int(cluster.run_checked("read", "null", 0))

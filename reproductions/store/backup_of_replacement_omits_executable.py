@@ -40,11 +40,15 @@ def reproduce(is_control: bool, changes_executable: bool = True) -> str | None:
             if cluster.list_exited_replicas():
                 print(cluster.read_log(cluster.list_exited_replicas()[0], 1))
                 return None if changes_executable else "the only executable was refused"
+            waiting_ops = cluster.list_waiting_ops()
             if fees := cluster.read_query("Fees"):
                 if fees == [0, 1]:
                     return None
                 return f"expected a refusal or the acknowledged fees [0, 1], and read {fees}"
-        raise TimeoutError("the restored cluster neither stopped nor answered within 50 s")
+            # The replay has made no progress during the whole timeout of the read.
+            if waiting_ops and waiting_ops == cluster.list_waiting_ops():
+                return None if changes_executable else "the only executable was refused"
+        raise TimeoutError("the restored cluster neither refused nor answered within 50 s")
 
 
 if __name__ == "__main__":

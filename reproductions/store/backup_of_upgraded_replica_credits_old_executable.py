@@ -41,11 +41,15 @@ def reproduce(is_control: bool) -> str | None:
         while time.monotonic() < end_time:
             if cluster.list_exited_replicas():
                 return print(cluster.read_log(cluster.list_exited_replicas()[0], 1))
+            waiting_ops = cluster.list_waiting_ops()
             if fees := cluster.read_query("Fees"):
                 if fees == [0, 1000]:
                     return None
                 return f"expected a refusal or the acknowledged fees [0, 1000], and read {fees}"
-        raise TimeoutError("the restored cluster neither stopped nor answered within 50 s")
+            # The replay has made no progress during the whole timeout of the read.
+            if waiting_ops and waiting_ops == cluster.list_waiting_ops():
+                return None
+        raise TimeoutError("the restored cluster neither refused nor answered within 50 s")
 
 
 run_reproduction(reproduce)

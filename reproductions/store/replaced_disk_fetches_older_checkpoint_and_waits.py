@@ -29,7 +29,8 @@ def reproduce(is_control):
             def count_saved():
                 return sum(op > previous_op for op in cluster.list_checkpoint_ops())
 
-            assert wait_until(lambda: count_saved() >= replica_count, 20), "no checkpoint"
+            # A checkpoint without a digest is saved after a minute.
+            assert wait_until(lambda: count_saved() >= replica_count, 80), "no checkpoint"
             time.sleep(2)
 
         for replica_id in (0, 2):

@@ -116,6 +116,14 @@ class Cluster:
             if replica.get("status")
         ]
 
+    def list_waiting_ops(self):
+        """Return the applied op of each replica, provided that all wait for the check of their replay."""
+        report = json.loads(self.run_command("status", "--json", check=False).stdout or "{}")
+        statuses = [replica["status"] or {} for replica in report.get("replicas", [])]
+        kinds = {(status.get("wait_reason") or {}).get("kind") for status in statuses}
+        is_waiting = kinds <= {"replay_check", "outvoted"}
+        return [status["applied_op"] for status in statuses if is_waiting]
+
     def submit_requests(self, *requests):
         return self.run_command("submit", *map(json.dumps, requests)).stdout
 
