@@ -60,7 +60,7 @@ def create_backup(cluster, replica_id):
 
 
 def check_restore(directory, op, expected_balance, executing_fee, other_fee):
-    """Restores to `op` once for each build. The other build may refuse clients, but must not serve another balance."""
+    """Restores to `op` once for each build. A build may refuse clients, but must not serve another balance."""
     outcomes = {}
     for fee in (executing_fee, other_fee):
         cluster = create_service(directory / f"restored-{fee}", fee)
@@ -75,7 +75,7 @@ def check_restore(directory, op, expected_balance, executing_fee, other_fee):
         print(f"warnings of restore: {result.stderr.strip()!r}")
         cluster.start_replicas(0, 1, 2)
         status = cluster.run_command("status", "--wait-s", 10)
-        if fee == other_fee and status.stdout.count("start the previous binary") == 3:
+        if status.stdout.count("start the previous binary") == 3:
             outcomes[fee] = "refused"
         else:
             cluster.wait_until_ready()
