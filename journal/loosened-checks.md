@@ -373,3 +373,15 @@ Other independent readers gave these verdicts:
 - The fragment policy's unit test is slightly weaker. The pause of 2 s is checked only at the minimum backoff, and silence during plain fragments is untested.
 - The fair queue's unit tests are slightly weaker. They check no expiry after `CONTENTION_TIMEOUT`, and check alternation only by totals.
 - No test names the legacy operation `PrefetchTransfers` any more.
+
+## Checks that result digests have changed
+
+A replica that cannot confirm its replay now keeps running and answers nothing, and a checkpoint without a digest is saved only after a minute.
+
+| Check | Change |
+|---|---|
+| `core4-2`, `core4-3`, `restore-3`, `restore-4`, `protocol-5-restarts` | A reported refusal counts like an exit. In the last, that holds only if most replicas have restarted. |
+| `caveats-1`, `caveats-1b`, `break-final-3`, `break-final-4b`, `break6-replay-3` | The setup waits a minute longer for the same checkpoint. |
+| `protocol-added-field` | A reply in which the replicas differ is no longer expected before `keep-state`. |
+| `break-replay-4` | **Weaker.** Its case with three voters [runs `keep-state`](result-digests.md#limits). |
+| Rust tests and `protocol-3b` | Eight tests of the replay check are deleted, three assert less, and `protocol-3b` has lost its restart. |

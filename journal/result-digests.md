@@ -46,17 +46,13 @@ report from a backup and a second commit.
 - Slow replicas first completed the quorum for checkpoints too. A wrong primary then certified its own state beside two backups with stalled checkpoints.
 - The primary certified a peer's last checksum from before the reset at the upgrade, which refuted every replica. Only the fixtures of killed releases showed it, because the simulator has no earlier format.
 - `last_restored_op` had the op of the previous cluster, so another executable replayed a cut log without consent. Only `restored_executable` showed it, because the simulator restores no backup.
+- A replica that refused to save a checkpoint with another executable's results waited at the next `Checkpoint` entry, but counted as pending. Two peers with later, uncertified checkpoints then never got a quorum (seed 1553). It now reports that it is blocked.
+- Two tests failed with this design although they use no digests, and the first guess blamed the wait for the `Digest` entry. Heartbeats had another size, which exposed [two](deadlines.md#the-primarys-own-bodies-starved-the-other-entry-points) older [defects](catch-up.md#the-limit-ended-while-the-voters-were-still-slow).
 
-## What remains
+## Limits
 
-Two tests of `hazards` fail since this design landed, and neither was weakened:
-
-- `deadlines::clients_with_full_batches_get_the_capacity_within_their_timeouts` gets 848 timely replies of 1002, and needs 90%. The admission by deadline was written at the same time, and probably omits the wait for the `Digest` entry.
-- `catch_up::admission_slows_for_healthy_voters_of_two_zones` uses no digests. It failed for the cluster seeds 1 (its own) and 2, and passed for 0 and 3. Other seeds were not tried before the change.
-
-`determinism::backup_waits_until_the_peers_have_compared_its_checkpoint` passes, but takes 60 s, which equals `checkpoint_lease_ms`.
-
-No reproduction and no planted bug has been run with this design. The reproductions of the issues that it should end still have the tag `known-issue`: break6-replay-1 to 5, break6-keys-2, core4-2b, core4-3b, core4-8, break-final-4b and break-replay-3b.
+It is weaker than the replay check in three ways. The plain log compares no replies. A directory of formats 1 to 4 loses its executable records, so a crash under an earlier release needs no consent.
+A crash of all replicas during a rolling upgrade needs both executables or `keep-state`, because both may have answered clients. `break-replay-4` and `break6-replay-2` demanded opposite outcomes for that state, and the loss decided.
 
 A dispute is not stored. If the only correct replica restarts during one, and its restore is incomplete too, all agree on the wrong state. No client has seen the other one.
 A serving replica can confirm the checkpoint of its own executable although it was cut off while another one answered. That counts as nondeterminism.
