@@ -46,7 +46,9 @@ report from a backup and a second commit.
 - Slow replicas first completed the quorum for checkpoints too. A wrong primary then certified its own state beside two backups with stalled checkpoints.
 - The primary certified a peer's last checksum from before the reset at the upgrade, which refuted every replica. Only the fixtures of killed releases showed it, because the simulator has no earlier format.
 - `last_restored_op` had the op of the previous cluster, so another executable replayed a cut log without consent. Only `restored_executable` showed it, because the simulator restores no backup.
-- A replica that refused to save a checkpoint with another executable's results waited at the next `Checkpoint` entry, but counted as pending. Two peers with later, uncertified checkpoints then never got a quorum (seed 1553). It now reports that it is blocked.
+- A replica that refuses to save a checkpoint with another executable's results waits at the next `Checkpoint` entry, so peers with later, uncertified checkpoints never get a quorum (seed 1553, `break-final-4b`).
+  Counting it as unable ended that wait, but let a wrong minority answer, which `wrong_minority_does_not_answer_after_an_upgrade_with_an_absent_member` showed. The two states look the same, so the operator decides.
+  A replica could decide by itself if its executor could drop a written checkpoint and continue.
 - Two tests failed with this design although they use no digests, and the first guess blamed the wait for the `Digest` entry. Heartbeats had another size, which exposed [two](deadlines.md#the-primarys-own-bodies-starved-the-other-entry-points) older [defects](catch-up.md#the-limit-ended-while-the-voters-were-still-slow).
 
 ## Limits

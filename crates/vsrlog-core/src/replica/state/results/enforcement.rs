@@ -91,8 +91,7 @@ impl StateManager {
             is_blocked: self.checkpoints.is_executor_blocked()
                 || self.checkpoints.is_job_blocked()
                 || self.state_transfer.is_active()
-                || self.apply_feed.is_entry_unavailable()
-                || self.apply_feed.is_waiting_for_checkpoint() && self.is_save_refused(),
+                || self.apply_feed.is_entry_unavailable(),
             is_disputed: results.dispute.is_some(),
             is_checkpoint_uncertified: !(results.record)
                 .certifies_checkpoint(context.consensus.get_log().get_checkpoint()),
