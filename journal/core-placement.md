@@ -113,6 +113,26 @@ These are single runs of `39d9295e` on a dedicated 32-vCPU machine. All were ver
 
 The 236 ms were stalls of the disk: the slowest 1% spent 302 ms in log writes and their queue, and 3 ms in apply and its queue.
 
+### When every core is busy
+
+**Problem.** Beside 32 busy loops, [one run](disk-stalls.md#beside-busy-processes) of `million` had a p99 of 587 ms, against 56 ms with `0230f188`, whose event loop was always pinned.
+The guess was that placement or its two system calls for each sleep caused that. It was the opposite: the foreign load ended the layout, and a thread without a layout makes no such call.
+Linux then puts several of a replica's threads behind each other and a busy loop, and has no idle core to move them to.
+
+Each cell is one verified run of `million` in memory on a dedicated 32-vCPU machine, with four cores for each replica. All served the whole rate. The runs alternated, and cells have p50, p99 (ms) and steal (cores).
+
+| Variant | 4 million accounts, 12 s | 40 million accounts, 25 s, on another machine |
+|---|---|---|
+| `0230f188` | 16.6, 88, 1.65; 13.3, 30, 0.67 | |
+| The layout ends | 15.5, 80, 1.64; 13.1, 67, 0.90 | 14.1, 46, 0.14; 12.4, 34, 0.04 |
+| The same, and checkpoint threads have a nice value of 10 | 19.4, 77, 2.50; 11.8, 33, 0.55 | |
+| The layout never ends | 12.3, 24, 0.43; 11.7, 24, 0.24 | |
+| **It continues while other programs keep every allowed core busy** | | **11.0, 22, 0.00; 10.6, 21, 0.01** |
+
+In the last column, the slowest 1% waited 15 and 12 ms in the apply queue without a layout, and 2.5 and 1.5 ms with it. The figure of 587 ms did not recur in any variant.
+
+The rule applies only to a replica with at most five cores. With more, a layout would leave shares of the other cores unused, and that case was not measured.
+
 ### What remains without a disk
 
 | Segment: typical, slowest 1% (ms) | `mission` | `million` | `peak` |

@@ -81,6 +81,6 @@ A [run](steady-checkpoints.md#a-third-machine-with-slow-phases) of `million` bes
 
 - **The harness starved its own generator,** which had a nice value of 10. With it, both releases had a p99 of 9 to 24 s, with or without pacing, and the stages showed over 95% of it before the submission. The generator now has the usual share.
 - **A regression remains.** With that fix in both and the files in memory, one pair had a p99 of 587 ms against 56 ms, with 0.54 and 0.25 cores of steal. Both served the whole rate, and only the new build ran with `--stages`.
-  Its slowest 1% lost 447 ms before the primary had them, 85 ms in the acknowledgement and 113 ms in the apply queue, and only 5 ms in admission. That points at starved event loops and apply threads, and not at a late checkpoint. The cause was not isolated.
+  Its slowest 1% lost 447 ms before the primary had them, 85 ms in the acknowledgement and 113 ms in the apply queue, and only 5 ms in admission. That points at starved event loops and apply threads, and not at a late checkpoint. The cause was not isolated, and [later runs](core-placement.md#when-every-core-is-busy) did not repeat that figure.
 
 A pacer that reserves the previous checkpoint's busy time was tried only with the starved generator, so its gain is unknown.

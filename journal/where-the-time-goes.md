@@ -74,7 +74,8 @@ their sync marker, and 0.16 for 8,000 transfers at 20 ns. The median is 2.0 to 2
 - **In `mission`, the disk decides.** The write or its queue was the largest loss for 65%, 64% and 94% of the slowest 1%. In the run that missed the bound, the probe's p99 was 3.2 ms instead of 1.2 to 1.3.
   All six replicas were then slow together, so a quorum could not hide it.
 - **In `million` without a disk, no segment dominates.** Sending was the largest loss for 57% to 73% of the slowest 1%. But 13 of the 18 slowest episodes, six from each run, lost most in admission, with latencies of up to 29 ms.
-  All three runs had one at 5 s and one at 49 s, so the cause is probably in the product or the load. It was not examined.
+  All three runs had one at 5 s and one at 49 s, so the cause is in the load. A later trace, whose times include the warm-up of 5 s, found requests waiting for stored ids in its episodes at 10.3, 48.8 and 53.3 s.
+  Only the load's seeded duplicates need those: one request in 1,000 is repeated within 30 s, by when its ids can have left memory. No episode met a limit of the pipeline, a window or a checkpoint.
 - **Among the replicas, none was last in more than 36% of the requests.** From the fifth to the last, applying a median request takes 0.2 to 0.3 ms, and no reply waits for either.
 
 ### What stands in the way

@@ -7,13 +7,15 @@ use std::time::{Duration, Instant};
 use rustix::thread::{CpuSet, sched_getaffinity};
 
 use super::claims::{CoreClaims, CoreRank, sort_candidates};
-use super::layout::{Layout, MIN_CORE_COUNT, list_cores};
+use super::layout::{Layout, MAX_CORE_COUNT, MIN_CORE_COUNT, list_cores};
 use super::policy::{Contention, MAX_FOREIGN_LOAD, PlacementPolicy, get_wait_weight};
 use super::threads::{find_longest_wait, set_layout};
 use super::usage::{Usage, UsageSample};
 
 /// Long enough for the counters of `/proc/stat`, whose unit is 10 ms.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// From this load on, a thread gains nothing by moving to a core.
+const MIN_FULL_LOAD: f64 = 0.75;
 const CLAIM_NAME_PREFIX: &str = "vsrlog-core";
 
 /// Several replicas in one process would put their threads of a role on one core, so none is placed then.
@@ -75,6 +77,7 @@ impl CorePlacer {
             let contention = Contention {
                 own_load: usage.own_load,
                 foreign_load: usage.compute_foreign_load(cores),
+                is_machine_full: self.is_machine_full(usage),
                 wait_fraction: find_longest_wait(get_wait_weight).div_duration_f64(interval),
             };
             if !self.policy.review_layout(contention, now) {
@@ -84,6 +87,15 @@ impl CorePlacer {
         } else if self.policy.may_begin_layout(usage.own_load, now) {
             self.begin_layout(usage);
         }
+    }
+
+    /// Returns whether other programs leave no allowed core idle, and a layout includes all of those cores.
+    fn is_machine_full(&self, usage: &Usage) -> bool {
+        let cores = list_cores(&self.allowed_cores);
+        cores.len() <= MAX_CORE_COUNT
+            && cores.iter().all(|core| usage.core_loads.contains_key(core))
+            && usage.compute_foreign_load(&cores) > MAX_FOREIGN_LOAD
+            && cores.iter().all(|&core| usage.get_core_load(core) >= MIN_FULL_LOAD)
     }
 
     /// Follows a change by `taskset` or by the control group.
@@ -102,8 +114,10 @@ impl CorePlacer {
 
     fn begin_layout(&mut self, usage: &Usage) {
         let candidates = sort_candidates(&self.ranks, usage);
-        self.claims = CoreClaims::claim_cores(&self.claim_prefix, &candidates)
-            .filter(|claims| usage.compute_foreign_load(&claims.cores) <= MAX_FOREIGN_LOAD);
+        self.claims = CoreClaims::claim_cores(&self.claim_prefix, &candidates).filter(|claims| {
+            usage.compute_foreign_load(&claims.cores) <= MAX_FOREIGN_LOAD
+                || self.is_machine_full(usage)
+        });
         if let Some(CoreClaims { cores, .. }) = &self.claims {
             set_layout(self.allowed_cores, Some(Layout { cores: cores.clone() }));
             // Earlier waits do not count against this layout.
@@ -142,6 +156,21 @@ mod tests {
         placer.update_allowed_cores();
         placer.review_usage(&Usage { core_loads, own_load: 0.0 }, INTERVAL, *now);
         CoreRole::Apply.run_in_role(list_own_cores).len()
+    }
+
+    #[test]
+    fn machine_is_full_if_other_programs_keep_all_cores_of_a_layout_busy() {
+        let _guard = lock_registry_for_test();
+        let is_full = |core_loads: &[f64], own_load| {
+            let mut placer = CorePlacer::new(false);
+            (0..core_loads.len()).for_each(|core| placer.allowed_cores.set(core));
+            let core_loads = core_loads.iter().copied().enumerate().collect();
+            placer.is_machine_full(&Usage { core_loads, own_load })
+        };
+        assert!(is_full(&[1.0; 4], 1.5) && is_full(&[0.9; 5], 0.0));
+        assert!(!is_full(&[1.0, 1.0, 1.0, 0.5], 1.5), "a core is partly idle");
+        assert!(!is_full(&[1.0; 4], 3.8), "the load is the replica's own");
+        assert!(!is_full(&[1.0; 6], 1.5), "a layout would leave a core unused");
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! Decides when a layout ends, and when the next one may begin.
 //!
 //! A placed thread cannot wake on another core. So a layout ends if other programs use its cores, or if the replica's own
-//! load no longer fits it. Linux then balances all threads as usual.
+//! load no longer fits it. Linux then balances all threads as usual. That does not help if other programs keep every core
+//! busy: the replica's threads would then also wait for each other.
 
 use std::time::{Duration, Instant};
 
@@ -26,6 +27,8 @@ pub(super) fn get_wait_weight(role: CoreRole) -> f64 {
 pub(super) struct Contention {
     pub(super) own_load: f64,
     pub(super) foreign_load: f64,
+    /// Whether the foreign load leaves the threads no better core.
+    pub(super) is_machine_full: bool,
     /// The highest weighted fraction of any thread.
     pub(super) wait_fraction: f64,
 }
@@ -52,9 +55,9 @@ impl PlacementPolicy {
 
     /// Returns whether the layout continues after an interval with `contention`.
     pub(super) fn review_layout(&mut self, contention: Contention, now: Instant) -> bool {
-        let Contention { own_load, foreign_load, wait_fraction } = contention;
+        let Contention { own_load, foreign_load, is_machine_full, wait_fraction } = contention;
         let has_foreign_load = foreign_load > MAX_FOREIGN_LOAD;
-        if !has_foreign_load && wait_fraction <= MAX_WAIT_FRACTION {
+        if is_machine_full || !has_foreign_load && wait_fraction <= MAX_WAIT_FRACTION {
             return true;
         }
         // The backoff doubles while layouts fail sooner than it lasts, and shrinks otherwise.
@@ -74,7 +77,8 @@ mod tests {
     use super::*;
 
     const INTERVAL: Duration = Duration::from_millis(250);
-    const CALM: Contention = Contention { own_load: 2.0, foreign_load: 0.2, wait_fraction: 0.1 };
+    const CALM: Contention =
+        Contention { own_load: 2.0, foreign_load: 0.2, is_machine_full: false, wait_fraction: 0.1 };
     const OVERLOAD: Contention = Contention { own_load: 3.0, wait_fraction: 0.3, ..CALM };
     const NEIGHBOR: Contention = Contention { foreign_load: 1.0, ..CALM };
 
@@ -107,6 +111,15 @@ mod tests {
             assert_eq!(intervals[..4], [true, false, false, true]);
             assert!(intervals.iter().filter(|&&has_layout| has_layout).count() < 40);
         }
+    }
+
+    #[test]
+    fn layout_continues_while_other_programs_use_every_core() {
+        let now = &mut Instant::now();
+        let policy = &mut PlacementPolicy::new(*now);
+        let contention = Contention { is_machine_full: true, wait_fraction: 0.5, ..NEIGHBOR };
+        assert_eq!(run_intervals(policy, now, contention, 100), [true; 100]);
+        assert_eq!(run_intervals(policy, now, NEIGHBOR, 2), [true, false]);
     }
 
     #[test]
