@@ -87,7 +87,7 @@ pub fn create_configuration(
 }
 
 fn create_archive_directory(archive: &ArchiveConfig) -> Result<(), CreateError> {
-    if let Location::Directory(path) =
+    if let (Location::Directory(path), _) =
         archive.parse_location().map_err(ConfigError::InvalidValue)?
     {
         vsrlog_storage::create_directory(&path, 0o700)

@@ -23,6 +23,11 @@ pub fn count_chunk_blocks(id: ChunkId) -> u64 {
 /// Fills `block` as block `index` of chunk `id`, whose whole content is `bytes`.
 pub fn encode_block(id: ChunkId, bytes: &[u8], index: usize, block: &mut [u8; BLOCK_SIZE]) {
     let content = &bytes[index * PAYLOAD_SIZE..bytes.len().min((index + 1) * PAYLOAD_SIZE)];
+    encode_payload(id, index, content, block);
+}
+
+/// Fills `block` as block `index` of chunk `id`, whose part in that block is `content`.
+pub fn encode_payload(id: ChunkId, index: usize, content: &[u8], block: &mut [u8; BLOCK_SIZE]) {
     let (checksum, payload) = block.split_at_mut(CHECKSUM_SIZE);
     payload[..content.len()].copy_from_slice(content);
     payload[content.len()..].fill(0);

@@ -18,6 +18,7 @@ mod damage_relay;
 mod deployment;
 mod disk_fixture;
 mod documentation;
+mod encryption;
 mod fixture;
 mod flooder;
 mod flooding;

@@ -1,6 +1,7 @@
 //! The optional `[archive]` table.
 
 use std::fmt;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +14,7 @@ use crate::location::Location;
 #[non_exhaustive]
 pub struct ArchiveConfig {
     /// An `s3://`, `gs://`, `az://` or `file://` URL, or the absolute path of a directory. The cluster
-    /// uses only the objects below its id there, so clusters can share a URL.
+    /// uses only the objects below its id there, so clusters can share a URL. The query key `key_file` encrypts them.
     pub url: String,
     /// The size of the history above which a replica frees its copies of archived parts.
     pub local_budget_mib: u64,
@@ -34,12 +35,12 @@ impl ArchiveConfig {
             .map_or_else(|reason| reason, |location| location.to_string())
     }
 
-    /// Checks both values.
+    /// Checks both values. Returns the location, and the file with its keys.
     #[doc(hidden)]
-    pub fn parse_location(&self) -> Result<Location, String> {
+    pub fn parse_location(&self) -> Result<(Location, Option<PathBuf>), String> {
         check_range("archive.local_budget_mib", self.local_budget_mib, 1..=1 << 40)?;
-        match Location::parse(self.url.as_ref()) {
-            Ok(Location::Directory(path)) if path.is_relative() => {
+        match Location::parse_with_key_file(self.url.as_ref()) {
+            Ok((Location::Directory(path), _)) if path.is_relative() => {
                 // It may be a connection string, or a URL with credentials and without its scheme.
                 Err("archive.url is a relative path, expected a URL or an absolute path".to_owned())
             }

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use vsrlog_checkpoint::checkpoint::{CheckpointError, ChunkId, ChunkStore};
 use vsrlog_checkpoint::history_store::SegmentId;
 
 use super::sources::create_reader;
-use crate::objects::{ObjectError, ObjectStorage, SegmentObjects};
+use crate::objects::{Keys, ObjectError, ObjectStorage, SegmentObjects};
 
 pub(super) const CHUNK_PREFIX: &str = "chunks";
 pub(super) const HISTORY_PREFIX: &str = "history";
@@ -81,6 +81,7 @@ pub(super) struct Contents {
     pub(super) segments: SegmentObjects,
     generations: Arc<Mutex<ChunkGenerations>>,
     synced_prefixes: Arc<Mutex<BTreeSet<String>>>,
+    write_keys: Arc<OnceLock<Keys>>,
 }
 
 impl Contents {
@@ -90,7 +91,17 @@ impl Contents {
             segments: SegmentObjects::new(storage, HISTORY_PREFIX),
             generations: Arc::new(Mutex::new(generations)),
             synced_prefixes: Arc::default(),
+            write_keys: Arc::default(),
         }
+    }
+
+    /// Loads and records the keys once, because the writer's lock excludes other backups.
+    pub(super) fn get_write_keys(&self) -> Result<&Keys, ObjectError> {
+        if let Some(keys) = self.write_keys.get() {
+            return Ok(keys);
+        }
+        let keys = self.segments.load_write_keys()?;
+        Ok(self.write_keys.get_or_init(|| keys))
     }
 
     pub(super) fn lock_generations(&self) -> MutexGuard<'_, ChunkGenerations> {
@@ -115,7 +126,8 @@ impl Contents {
     /// Marks `id` as in use, and returns whether its object already exists with the right size.
     pub(super) fn reuse_object(&self, id: ChunkId) -> Result<bool, ObjectError> {
         self.lock_generations().add_chunk(id);
-        let size = SegmentId::from_chunk_id(id).map_or(id.size, SegmentId::get_object_size);
+        let chunk_size = self.get_write_keys()?.compute_stored_size(id);
+        let size = SegmentId::from_chunk_id(id).map_or(chunk_size, SegmentId::get_object_size);
         let name = self.get_name(id);
         let exists = self.storage.read_size(&name)? == Some(size);
         if exists {
@@ -140,17 +152,29 @@ impl Contents {
     pub(super) fn read_content(&self, id: ChunkId) -> Result<Option<Bytes>, ObjectError> {
         let result = match SegmentId::from_chunk_id(id) {
             Some(id) => self.segments.read_content(id),
-            None => (self.storage.read_object(&self.get_name(id)))
-                .map(|bytes| bytes.filter(|bytes| ChunkId::compute(bytes) == id)),
+            None => self.read_chunk(id),
         };
         result.or_else(|error| if error.is_media_error() { Ok(None) } else { Err(error) })
     }
 
+    fn read_chunk(&self, id: ChunkId) -> Result<Option<Bytes>, ObjectError> {
+        let Some(stored) = self.storage.read_object(&self.get_name(id))? else { return Ok(None) };
+        let keys = self.segments.load_keys()?;
+        let content = keys.decrypt_chunk(id, stored);
+        if content.is_none() {
+            self.segments.require_recorded_keys(&keys)?;
+        }
+        Ok(content)
+    }
+
     pub(super) fn write_content(&self, id: ChunkId, content: Bytes) -> Result<(), ObjectError> {
         self.lock_generations().add_chunk(id);
-        let object = SegmentId::from_chunk_id(id).map(|id| id.encode_object(&content).into());
-        let name = self.get_name(id);
-        self.storage.write_object(&name, object.unwrap_or(content))?;
+        let (name, keys) = (self.get_name(id), self.get_write_keys()?);
+        let stored = match SegmentId::from_chunk_id(id) {
+            Some(segment) => keys.encrypt_blocks(id, segment.encode_object(&content).into()),
+            None => keys.encrypt_chunk(id, content),
+        };
+        self.storage.write_object(&name, stored)?;
         self.sync_prefix(&name)
     }
 

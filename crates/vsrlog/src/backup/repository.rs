@@ -197,6 +197,7 @@ impl Repository {
         repository.save_catalog()?;
         storage.create_private_prefix(CHUNK_PREFIX)?;
         storage.create_private_prefix(HISTORY_PREFIX)?;
+        repository.contents.get_write_keys()?;
         storage.write_object(CONFIG_FILE_NAME, metadata.config.into())?;
         storage.write_object(STATE_MACHINE_OBJECT_NAME, metadata.state_machine.into())?;
         if needs_marker || has_name(UPDATE_MARKER_NAME) {
@@ -326,8 +327,11 @@ fn get_config_directory(storage: &ObjectStorage) -> PathBuf {
 }
 
 fn open_storage(location: &Path) -> Result<Arc<ObjectStorage>, BackupError> {
-    let location = Location::parse(location).map_err(BackupError::InvalidLocation)?;
-    Ok(Arc::new(ObjectStorage::open(&location)?))
+    let (location, key_file) =
+        Location::parse_with_key_file(location).map_err(BackupError::InvalidLocation)?;
+    let mut storage = ObjectStorage::open(&location)?;
+    storage.set_key_file(key_file);
+    Ok(Arc::new(storage))
 }
 
 fn acquire_lock(storage: &Arc<ObjectStorage>) -> Result<WriterLock, BackupError> {

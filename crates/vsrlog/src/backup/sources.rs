@@ -48,7 +48,7 @@ pub(super) fn read_directories<'a>(
         }
         let mut object = Bytes::new();
         if let (Some(segment), Some(archive)) = (segment, &archive) {
-            let result = archive.storage.read_object(&archive.get_name(segment));
+            let result = archive.read_blocks(segment);
             // The directories may have every block, so an error of the archive is reported last.
             object = match result {
                 Ok(object) => object.unwrap_or_default(),

@@ -95,7 +95,7 @@ impl ObjectStorage {
         prefix: &str,
         marker_name: &'static str,
         name: &str,
-        is_intact: impl FnOnce(&[u8]) -> bool + Send + 'static,
+        is_intact: impl FnOnce(&mut [u8]) -> bool + Send + 'static,
     ) -> Result<(), ObjectError> {
         let Location::Directory(root) = &self.location else { return Ok(()) };
         let base = root.join(prefix);
@@ -111,7 +111,7 @@ impl ObjectStorage {
             })?;
             let (mut file, mut content) = (open_file(&path)?, Vec::new());
             file.read_to_end(&mut content)?;
-            if !is_intact(&content) {
+            if !is_intact(&mut content) {
                 return Err(io::Error::other("it differs from what an earlier read returned"));
             }
             file.sync_all()?;

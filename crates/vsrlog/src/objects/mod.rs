@@ -6,6 +6,8 @@
 
 mod cloud;
 mod conditional;
+mod key_records;
+mod keys;
 mod lock;
 mod private_prefix;
 mod redaction;
@@ -33,6 +35,7 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::sync::Semaphore;
 use vsrlog_transport::{ThreadClass, read_thread_limit};
 
+pub(crate) use self::keys::Keys;
 pub(crate) use self::lock::WriterLock;
 use self::redaction::redact_secrets;
 use self::root_identity::RootIdentity;
@@ -75,6 +78,8 @@ impl ObjectError {
 
 pub(crate) struct ObjectStorage {
     location: Location,
+    /// The file with the [`Keys`] of chunks and segments.
+    key_file: Option<PathBuf>,
     backend: Backend,
     /// The directory that a writer has locked or pinned. Every later call must act on that one.
     locked_root: OnceLock<RootIdentity>,
@@ -140,6 +145,7 @@ impl ObjectStorage {
         let (cancel_sender, cancel_signal) = crossbeam_channel::bounded(0);
         Ok(Self {
             location: location.clone(),
+            key_file: None,
             backend,
             locked_root: OnceLock::new(),
             lease: OnceLock::new(),
@@ -150,6 +156,11 @@ impl ObjectStorage {
             running: Mutex::new(Some((runtime, cancel_sender))),
             cancel_signal,
         })
+    }
+
+    /// Neither reads `key_file` nor changes any call. The callers encrypt chunks and segments with its keys.
+    pub(crate) fn set_key_file(&mut self, key_file: Option<PathBuf>) {
+        self.key_file = key_file;
     }
 
     /// Makes a call fail at its first error, for a caller that has other sources.

@@ -44,7 +44,7 @@ fn parse_marker_id(content: &[u8]) -> u64 {
 #[derive(Clone)]
 pub(crate) struct SegmentObjects {
     pub(crate) storage: Arc<ObjectStorage>,
-    prefix: String,
+    pub(super) prefix: String,
     /// It is set once this process has restricted the directory `prefix`, which release 0.2.0 left open to all users.
     is_restricted: OnceLock<()>,
     marker_state: Arc<Mutex<MarkerState>>,
@@ -77,9 +77,10 @@ impl SegmentObjects {
     ) -> Result<Option<Arc<Self>>, ConfigError> {
         let Some(archive) = &config.archive else { return Ok(None) };
         config.check_cluster_id()?;
-        let location = archive.parse_location().map_err(ConfigError::InvalidValue)?;
+        let (location, key_file) = archive.parse_location().map_err(ConfigError::InvalidValue)?;
         let mut storage = ObjectStorage::open(&location)
             .map_err(|error| ConfigError::InvalidValue(format!("archive.url: {error}")))?;
+        storage.set_key_file(key_file);
         configure_storage(&mut storage);
         Ok(Some(Arc::new(Self::new(&Arc::new(storage), config.cluster_id))))
     }
@@ -157,9 +158,15 @@ impl SegmentObjects {
         format!("{}/{}/{}/{name}", self.prefix, &name[..6], &name[6..9])
     }
 
+    /// Returns the decrypted blocks, which may be damaged, or `None` if the object is missing.
+    pub(crate) fn read_blocks(&self, id: SegmentId) -> Result<Option<Bytes>, ObjectError> {
+        let stored = self.storage.read_object(&self.get_name(id))?;
+        stored.map(|stored| self.decrypt_segment(id, 0, stored)).transpose()
+    }
+
     /// Returns `None` if the object is missing or damaged.
     pub(crate) fn read_content(&self, id: SegmentId) -> Result<Option<Bytes>, ObjectError> {
-        let object = self.storage.read_object(&self.get_name(id))?;
+        let object = self.read_blocks(id)?;
         // Replicas read ranges, so they accept an object with further bytes.
         Ok(object.and_then(|object| id.decode_object(object.get(..id.get_object_size() as usize)?)))
     }
@@ -170,8 +177,9 @@ impl SegmentObjects {
             self.storage.create_private_prefix(&self.prefix)?;
             self.is_restricted.get_or_init(|| ());
         }
-        let name = self.get_name(id);
-        self.storage.write_object(&name, id.encode_object(content).into())?;
+        let (name, object) = (self.get_name(id), id.encode_object(content).into());
+        let stored = self.load_write_keys()?.encrypt_blocks(id.to_chunk_id(), object);
+        self.storage.write_object(&name, stored)?;
         let error = || self.storage.create_error("write", &name, "it reads back differently");
         self.read_content(id)?.map(drop).ok_or_else(error)
     }
@@ -284,22 +292,26 @@ impl Archive for SegmentObjects {
 
     fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {
         self.check_marker()?;
-        Ok(self.storage.write_below_prefix(&self.prefix, &self.get_name(id), object)?)
+        let stored = self.load_write_keys()?.encrypt_blocks(id.to_chunk_id(), object);
+        Ok(self.storage.write_below_prefix(&self.prefix, &self.get_name(id), stored)?)
     }
 
     fn put_incomplete_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {
         self.check_marker()?;
-        let name = self.get_name(id);
+        let (name, keys) = (self.get_name(id), self.load_write_keys()?);
         if matches!(self.storage.get_location(), Location::Directory(_)) {
             let ranges = list_intact_ranges(id, &object);
-            return Ok(self.storage.write_file_ranges(&self.prefix, &name, object, ranges)?);
+            let stored = keys.encrypt_blocks(id.to_chunk_id(), object);
+            return Ok(self.storage.write_file_ranges(&self.prefix, &name, stored, ranges)?);
         }
         let (stored, version) = self.storage.read_versioned(&name)?.unzip();
-        let (stored, mut merged) = (stored.unwrap_or_default(), Vec::from(object));
+        let stored = self.decrypt_segment(id, 0, stored.unwrap_or_default())?;
+        let mut merged = Vec::from(object);
         for range in list_intact_ranges(id, &stored[..stored.len().min(merged.len())]) {
             merged[range.clone()].copy_from_slice(&stored[range]);
         }
-        if !self.storage.write_if_unchanged(&name, merged.into(), version)? {
+        let merged = keys.encrypt_blocks(id.to_chunk_id(), merged.into());
+        if !self.storage.write_if_unchanged(&name, merged, version)? {
             return Err(self
                 .storage
                 .create_error("write", &name, "it changed after it was read")
@@ -310,9 +322,10 @@ impl Archive for SegmentObjects {
 
     fn sync_segment(&self, id: SegmentId) -> Result<(), ArchiveError> {
         let block_count = id.get_object_size() as usize / BLOCK_SIZE;
-        let is_intact = move |object: &[u8]| {
-            let blocks = &object[..object.len().min(block_count * BLOCK_SIZE)];
-            list_intact_ranges(id, blocks).len() == block_count
+        let keys = self.load_keys()?;
+        let is_intact = move |stored: &mut [u8]| {
+            let blocks = stored.get_mut(..block_count * BLOCK_SIZE);
+            blocks.is_some_and(|blocks| keys.decrypt_blocks(id.to_chunk_id(), 0, blocks))
         };
         let name = self.get_name(id);
         Ok(self.storage.sync_marked_file(&self.prefix, MARKER_NAME, &name, is_intact)?)
@@ -323,11 +336,11 @@ impl Archive for SegmentObjects {
         id: SegmentId,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, ArchiveError> {
-        let bytes = self.storage.read_range(&self.get_name(id), range)?;
+        let bytes = self.storage.read_range(&self.get_name(id), range.clone())?;
         if bytes.is_none() {
             self.check_marker()?;
         }
-        Ok(bytes)
+        Ok(bytes.map(|bytes| self.decrypt_segment(id, range.start, bytes)).transpose()?)
     }
 
     fn delete_segments_before(&self, number: u64) -> Result<(), ArchiveError> {
