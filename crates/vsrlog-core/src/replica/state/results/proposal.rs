@@ -49,15 +49,10 @@ impl Reporter {
     fn create_ballot(&self, kind: DigestKind, comparison: Comparison) -> Ballot {
         let ResultReport { is_replaying, restored_op, executable, .. } = self.report;
         let is_checkpoint = kind == DigestKind::Checkpoint;
-        let has_foreign_results = is_replaying
-            && ![ExecutableSet::default(), ExecutableSet::ALL]
-                .contains(&self.report.required_executables);
         let comparison = match comparison {
             _ if self.is_superseded => Comparison::Unable,
             // It finds the difference itself once the replies of the serving replicas are logged.
             Comparison::Different if is_replaying && !is_checkpoint => Comparison::Pending,
-            // It has replayed results of another executable, so it cannot oppose that one.
-            Comparison::Different if has_foreign_results => Comparison::Unable,
             // Replies must not wait for a slow replica, and a checkpoint can.
             Comparison::Pending
                 if self.report.is_blocked
