@@ -54,6 +54,9 @@ pub trait Driver: Send + Sync + 'static {
     /// A batch in the form that the client accepts.
     type Request: Send + 'static;
 
+    /// Returns the name of the ledger's state machine, with which a group is created.
+    fn get_state_machine_name() -> &'static str;
+
     /// Converts `batch`. This runs ahead of the send time, and is not part of the latency.
     fn prepare_request(batch: &Batch) -> Self::Request;
 

@@ -4,13 +4,13 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use vsrlog::stages::StageReport;
 
 use crate::emulator::Counters;
 pub use crate::metrics::{Percentiles, TimelineRow};
 pub use crate::processors::ProcessorUsage;
-use crate::scenario::{Bounds, FaultKind, Scale};
+use crate::scenario::{Bounds, FaultKind, Groups, Scale};
 
 /// The metrics that `[expect]` can bound. `None` means that the run did not measure the metric.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -109,8 +109,8 @@ pub struct FaultRow {
     pub catch_up_s: Option<f64>,
 }
 
-/// What a successful verification covered.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+/// What a successful verification covered. With `[groups]`, each field is the sum over the groups.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Coverage {
     /// The op number at which all replicas end.
     pub head_op: u64,
@@ -130,11 +130,35 @@ pub struct Coverage {
     pub total_amount: u128,
 }
 
+/// One ledger of a scenario with `[groups]`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupRow {
+    /// Its name.
+    pub name: String,
+    /// From the actual send time to the reply, per request, including the warm-up.
+    pub latency: Percentiles,
+}
+
+impl std::ops::AddAssign for Coverage {
+    fn add_assign(&mut self, other: Self) {
+        self.head_op += other.head_op;
+        self.trimmed_op += other.trimmed_op;
+        self.requests += other.requests;
+        self.reads += other.reads;
+        self.accounts += other.accounts;
+        self.transfers += other.transfers;
+        self.accepted_transfers += other.accepted_transfers;
+        self.total_amount += other.total_amount;
+    }
+}
+
 /// The result of a run.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
     /// The name of the scenario.
     pub scenario: String,
+    /// The ledgers of a scenario with `[groups]`, in descending order of their p99.
+    pub groups: Vec<GroupRow>,
     /// Whether the run is verified, has no `failures`, and meets `[expect]` unless `answers_only`.
     pub passed: bool,
     /// Whether every answer and the final state of every replica are correct.
@@ -253,6 +277,9 @@ impl fmt::Display for Report {
         formatter.write_str(&self.format_failures())?;
         self.stages.iter().try_for_each(|stages| writeln!(formatter, "{stages}"))?;
         for (key, value) in self.metrics.to_map() {
+            if !self.groups.is_empty() && !Groups::METRIC_KEYS.contains(&key.as_str()) {
+                continue;
+            }
             let row = format!("{key:<28}{:>14}", format_metric(value));
             match self.expectations.iter().find(|item| item.key == key && !self.answers_only) {
                 Some(item) if item.is_met => writeln!(formatter, "{row}  ok ({})", item.bounds)?,
@@ -260,6 +287,9 @@ impl fmt::Display for Report {
                 None if value.is_some() => writeln!(formatter, "{row}")?,
                 None => {}
             }
+        }
+        for GroupRow { name, latency } in self.groups.iter().take(3) {
+            writeln!(formatter, "among the slowest groups: {name}, p99 {:.1} ms", latency.p99_ms)?;
         }
         for fault in &self.faults {
             let FaultRow { kind, replicas, start_s, end_s, commit_gap_ms, longest_wait_ms, .. } =

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use rand_distr::Exp1;
+use rand_distr::{Exp1, Zipf};
 
 use super::BatchDescription;
 use super::payments::PaymentMix;
@@ -59,6 +59,8 @@ impl Arrival {
 pub struct Schedule {
     load: Load,
     size_classes: WeightedIndex<f64>,
+    group_count: u32,
+    group_ranks: Option<Zipf<f64>>,
     /// `(end in seconds, batches per second)` of each remaining step, the current one last.
     steps: Vec<(f64, f64)>,
     end_s: f64,
@@ -87,6 +89,10 @@ impl Schedule {
         let mut schedule = Self {
             size_classes: WeightedIndex::new(load.batch_sizes.iter().map(|class| class.2))
                 .expect("batch_sizes was validated"),
+            group_count: scenario.count_groups() as u32,
+            group_ranks: scenario.groups.as_ref().map(|groups| {
+                Zipf::new(groups.count as f64, groups.zipf_exponent).expect("groups was validated")
+            }),
             load,
             steps,
             end_s,
@@ -117,7 +123,7 @@ impl Schedule {
             created: intended,
             seed: self.rng.random(),
             transfer_count: self.rng.random_range(min..=max),
-            client: self.rng.random_range(0..self.load.clients as u32),
+            client: self.sample_client(),
             is_duplicate: false,
             original_count: None,
         };
@@ -139,11 +145,18 @@ impl Schedule {
         Some(arrival)
     }
 
+    fn sample_client(&mut self) -> u32 {
+        let rank = self.group_ranks.map_or(1, |ranks| self.rng.sample(ranks) as u32);
+        let index_in_group = self.rng.random_range(0..self.load.clients as u32 / self.group_count);
+        index_in_group * self.group_count + rank.clamp(1, self.group_count) - 1
+    }
+
     fn sample_duplicate(&mut self, original: Arrival) -> Arrival {
         let max_delay_s = MAX_DUPLICATE_DELAY_S.min(self.end_s - self.time_s);
         let delay = Duration::from_secs_f64(self.rng.random::<f64>() * max_delay_s);
         let client_count = self.load.clients as u32;
-        let client_offset = self.rng.random_range(1..client_count.max(2));
+        let client_offset =
+            self.rng.random_range(1..(client_count / self.group_count).max(2)) * self.group_count;
         Arrival {
             intended: original.intended + delay,
             client: (original.client + client_offset) % client_count,
@@ -208,6 +221,18 @@ mod tests {
             counts[arrival.intended.as_secs() as usize] += 1.0;
         }
         assert_eq!(counts.map(|count| (count / 10_000.0).round()), [1.0, 10.0, 0.0, 1.0]);
+    }
+
+    #[test]
+    fn groups_follow_the_exponent_and_keep_their_duplicates() {
+        let text = "groups.count = 4\nload = { duplicate_fraction = 0.5, clients = 12 }";
+        let (mut counts, mut groups) = ([0.0f64; 4], HashMap::new());
+        for arrival in collect_arrivals(text, 1) {
+            let group = arrival.client as usize % 4;
+            assert_eq!(*groups.entry(arrival.seed).or_insert(group), group);
+            counts[group] += 1.0;
+        }
+        assert_eq!(counts.map(|count| (counts[0] / count).round()), [1.0, 2.0, 3.0, 4.0]);
     }
 
     #[test]

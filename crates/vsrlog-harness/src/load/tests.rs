@@ -18,6 +18,10 @@ fn create_read_error() -> DriverError {
 impl Driver for StalledDriver {
     type Request = usize;
 
+    fn get_state_machine_name() -> &'static str {
+        unreachable!("the load creates no group")
+    }
+
     fn prepare_request(batch: &Batch) -> usize {
         batch.count_items()
     }

@@ -40,7 +40,7 @@ pub(crate) struct RequestTiming {
 }
 
 /// Percentiles of a duration, in milliseconds. All are 0 if there are no samples.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Percentiles {
     /// The median.
     pub p50_ms: f64,

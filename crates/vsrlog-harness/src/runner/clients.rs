@@ -19,7 +19,7 @@ const MAX_CONNECTING_CLIENT_COUNT: usize = 16;
 /// The clients' window of requests grows only with replies, and a `kill_with_backlog` withholds those.
 const BACKLOG_INITIAL_REQUEST_COUNT: usize = 1024;
 
-fn create_client_options() -> ClientOptions {
+pub(super) fn create_client_options() -> ClientOptions {
     ClientOptions {
         timeout: REQUEST_TIMEOUT,
         connect_timeout: REQUEST_TIMEOUT,

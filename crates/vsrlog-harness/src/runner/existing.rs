@@ -28,12 +28,23 @@ pub(super) fn load_config(path: &Path, scenario: &Scenario) -> anyhow::Result<Co
         "`cluster` cannot change the settings of the cluster of --config"
     );
     ensure!(scenario.archive.is_none(), "`archive` cannot change the cluster of --config");
-    Ok(Config::load(path)?)
+    let config = Config::load(path)?;
+    match (&scenario.groups, config.check_deployment()) {
+        (Some(_), result) => result.context("a scenario with `[groups]` cannot use --config")?,
+        (None, result) => ensure!(
+            result.is_err(),
+            "--config is of a deployment, which needs a scenario with `[groups]`"
+        ),
+    }
+    Ok(config)
 }
 
 /// The verifier replays from an empty ledger. This also keeps the load off a ledger that is in use.
-pub(super) async fn check_ledger_is_empty(driver: &impl Driver) -> anyhow::Result<()> {
-    let summary = driver.get_summary(ReplicaId(0)).await.context("cannot read the ledger")?;
+pub(super) async fn check_ledger_is_empty(
+    driver: &impl Driver,
+    replica: ReplicaId,
+) -> anyhow::Result<()> {
+    let summary = driver.get_summary(replica).await.context("cannot read the ledger")?;
     let (account_count, transfer_count) = (summary.account_count, summary.transfer_count);
     ensure!(
         (account_count, transfer_count) == (0, 0),

@@ -27,10 +27,7 @@ const FAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Waits until `request_count` scheduled requests have completed.
-pub(super) async fn wait_for_replies(
-    recorder: &Recorder,
-    request_count: u64,
-) -> anyhow::Result<()> {
+async fn wait_for_replies(recorder: &Recorder, request_count: u64) -> anyhow::Result<()> {
     let wait = async {
         while recorder.get_progress().completed_requests < request_count {
             sleep(POLL_INTERVAL).await;
@@ -53,12 +50,29 @@ impl<D: Driver> Run<D> {
             workload: Arc::clone(&self.workload),
             share: self.share,
             clients,
-            replica_count: self.config.replicas.len(),
+            replica_count: match self.scenario.groups {
+                Some(_) => self.scenario.replicas,
+                None => self.config.replicas.len(),
+            },
             phase,
             time_base,
             origin,
             threads: Arc::clone(&self.client_threads),
         })
+    }
+
+    /// Sends `load` without faults, and returns when every request has completed.
+    pub(super) async fn send_load(
+        &self,
+        load: &Arc<OpenLoop<D>>,
+        recorder: &Recorder,
+    ) -> anyhow::Result<ProcessorUsage> {
+        let send_and_drain = async { wait_for_replies(recorder, load.send_requests().await).await };
+        let run = async { tokio::try_join!(send_and_drain, self.measure_harness(load)) };
+        tokio::select! {
+            result = run => result.map(|((), (processors, _))| processors),
+            never = self.watch_load(load.origin, recorder, None) => match never {},
+        }
     }
 
     /// Returns when every request has completed and every fault is undone. The duration is that by
@@ -124,7 +138,7 @@ impl<D: Driver> Run<D> {
         let run = async { tokio::try_join!(run_faults, measure, send_and_drain) };
         tokio::select! {
             result = run => result.map(|(faults, (), extension)| (faults, extension)),
-            never = self.watch_load(load.origin, recorder, monitor) => match never {},
+            never = self.watch_load(load.origin, recorder, Some(monitor)) => match never {},
         }
     }
 
@@ -167,7 +181,7 @@ impl<D: Driver> Run<D> {
     }
 
     /// Returns the use of processors and the emulator's counters during the measured time.
-    pub(super) async fn measure_harness(
+    async fn measure_harness(
         &self,
         load: &OpenLoop<D>,
     ) -> anyhow::Result<(ProcessorUsage, Counters)> {
@@ -192,7 +206,7 @@ impl<D: Driver> Run<D> {
         &self,
         origin: Instant,
         recorder: &Recorder,
-        monitor: &Monitor,
+        monitor: Option<&Monitor>,
     ) -> std::convert::Infallible {
         let mut previous = (Instant::now(), recorder.get_progress().acknowledged_transfers);
         loop {
@@ -203,14 +217,15 @@ impl<D: Driver> Run<D> {
                 / previous.0.elapsed().as_secs_f64();
             previous = (Instant::now(), counts.acknowledged_transfers);
             let waiting_count = counts.submitted_requests - counts.completed_requests;
-            let primary =
-                monitor.find_primary().map_or("none".to_owned(), |index| index.to_string());
+            let primary = match monitor.map(Monitor::find_primary) {
+                Some(Some(index)) => format!(", primary {index}"),
+                Some(None) => ", primary none".to_owned(),
+                None => String::new(),
+            };
             let scope = if self.share.count > 1 { "in this process: " } else { "" };
             self.progress.show_status(
                 origin.elapsed().div_duration_f64(self.scenario.get_load_duration()).min(1.0),
-                &format!(
-                    "{scope}{rate:.0} transfers/s, {waiting_count} requests waiting, primary {primary}"
-                ),
+                &format!("{scope}{rate:.0} transfers/s, {waiting_count} requests waiting{primary}"),
             );
         }
     }

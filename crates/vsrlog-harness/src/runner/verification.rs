@@ -161,7 +161,7 @@ pub(super) struct Verification {
 
 /// What a successful verification adds to the report.
 pub(super) struct Verified {
-    coverage: Coverage,
+    pub(super) coverage: Coverage,
     /// For each `kill_with_backlog`, the backups' head and the count of its dropped ops, if known.
     dropped_ops: Vec<(LogHead, Option<u64>)>,
 }

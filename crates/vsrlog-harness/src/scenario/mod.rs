@@ -5,6 +5,7 @@
 //! receives a [`Scenario`] can therefore convert its numbers without further checks.
 
 mod fault;
+mod groups;
 mod phase;
 mod scale;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::fault::{DiskChange, Fault, FaultKind, Target};
+pub use self::groups::Groups;
 pub(crate) use self::phase::Phase;
 pub use self::scale::Scale;
 use crate::faults::Topology;
@@ -80,6 +82,8 @@ pub struct Scenario {
     pub cluster: toml::Table,
     /// Gives the cluster an archive.
     pub archive: Option<Archive>,
+    /// Divides the load among many ledgers of a deployment.
+    pub groups: Option<Groups>,
     /// The offered load.
     pub load: Load,
     /// The fault schedule.
@@ -99,6 +103,7 @@ impl Default for Scenario {
             network: Network::default(),
             cluster: toml::Table::new(),
             archive: None,
+            groups: None,
             load: Load::default(),
             faults: Vec::new(),
             expect: BTreeMap::new(),
@@ -339,6 +344,7 @@ impl Scenario {
             return reject_key("load.exporters", "cannot be combined with a restore");
         }
         self.validate_holds()?;
+        self.validate_groups()?;
         let known_keys = Metrics::default().to_map();
         for (name, bounds) in &self.expect {
             let key = format!("expect.{name}");

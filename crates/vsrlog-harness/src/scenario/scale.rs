@@ -21,6 +21,9 @@ pub struct Scale {
     /// Use at most this many clients
     #[arg(long, value_name = "COUNT")]
     pub max_clients: Option<usize>,
+    /// Use at most this many groups, and reduce the clients in proportion
+    #[arg(long, value_name = "COUNT")]
+    pub max_groups: Option<usize>,
     /// Use at most this many replicas: 3 or 6
     #[arg(long, value_name = "COUNT")]
     pub max_replicas: Option<usize>,
@@ -39,6 +42,7 @@ impl Scale {
         check_optional_range("--max-transfers-per-s", self.max_transfers_per_s, 1.0..=1e9)?;
         check_optional_range("--max-duration-s", self.max_duration_s, 0.1..=1e9)?;
         check_optional_range("--max-clients", self.max_clients, 1..=usize::MAX)?;
+        check_optional_range("--max-groups", self.max_groups, 1..=usize::MAX)?;
         check_optional_range("--max-backlog-ops", self.max_backlog_ops, 1..=u64::MAX)?;
 
         let mut scaled = scenario.clone();
@@ -59,7 +63,12 @@ impl Scale {
         let rate_factor = load.transfers_per_s / scenario.load.transfers_per_s;
         load.balance_reads_per_s *= rate_factor;
         load.statements_per_s *= rate_factor;
+        if let Some(groups) = &mut scaled.groups {
+            groups.count = groups.count.min(self.max_groups.unwrap_or(usize::MAX));
+            load.clients = load.clients / scenario.count_groups() * groups.count;
+        }
         load.clients = load.clients.min(self.max_clients.unwrap_or(usize::MAX));
+        scaled.validate_groups()?;
 
         scaled.duration_s = scenario.duration_s.min(self.max_duration_s.unwrap_or(f64::MAX));
         let time_factor = scaled.duration_s / scenario.duration_s;

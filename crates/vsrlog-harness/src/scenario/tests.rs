@@ -184,3 +184,20 @@ fn links_are_direct_only_without_a_cap_or_a_fault_that_concerns_them() {
         assert_eq!(Scenario::parse(text).unwrap().has_direct_links(), expected, "{text}");
     }
 }
+
+#[test]
+fn groups_refuse_what_they_cannot_measure_and_scale_with_their_clients() {
+    for (keys, expected) in [
+        ("groups.count = 7", "`load.clients` is 120, but must be a multiple of the 7 groups"),
+        ("groups.count = 0", "`groups.count` is 0"),
+        ("groups.name_prefix = 'a b'", "`groups.name_prefix` gives an invalid name"),
+        ("groups.count = 2\nverify_history = true", "`verify_history` cannot be combined"),
+        ("groups.count = 2\nexpect.view_changes.max = 0", "`expect.view_changes` cannot be"),
+    ] {
+        assert!(get_error(keys).starts_with(expected), "{}", get_error(keys));
+    }
+    let scenario = Scenario::parse("groups.count = 60").unwrap();
+    let scaled = Scale { max_groups: Some(5), ..Scale::default() }.apply_to(&scenario).unwrap();
+    assert_eq!((scaled.count_groups(), scaled.load.clients), (5, 10));
+    assert!(Scale { max_clients: Some(61), ..Scale::default() }.apply_to(&scenario).is_err());
+}

@@ -33,6 +33,10 @@ impl LedgerDriver {
 impl Driver for LedgerDriver {
     type Request = Write<WriteBatch<AccountResult>, WriteBatch<TransferResult>>;
 
+    fn get_state_machine_name() -> &'static str {
+        <fernhollow::Ledger as vsrlog::StateMachine>::get_name()
+    }
+
     fn prepare_request(batch: &records::Batch) -> Self::Request {
         let request = match batch {
             records::Batch::Accounts(accounts) => {

@@ -15,6 +15,7 @@ use super::{
 };
 use crate::load::{Recording, Share};
 use crate::processors::ProcessorUsage;
+use crate::runner::groups::GroupVerdict;
 use crate::runner::progress::Progress;
 use crate::scenario::Scenario;
 
@@ -90,20 +91,23 @@ impl Coordinator {
         self.stage.send_replace(Stage::Offering { origin_ns, unix_origin });
     }
 
-    /// Adds the workers' records to `recording`, and returns the processor usage of each worker.
+    /// Adds the workers' records to `recording`, and returns the processor usage of each worker and the
+    /// verdict on their groups.
     pub(in crate::runner) async fn collect_results(
         &mut self,
         recording: &mut Recording,
-    ) -> anyhow::Result<Vec<ProcessorUsage>> {
+    ) -> anyhow::Result<(Vec<ProcessorUsage>, GroupVerdict)> {
+        let mut verdict = GroupVerdict::default();
         let mut usages = vec![ProcessorUsage::default(); self.workers.len()];
         while let Some(result) = self.workers.join_next().await {
             let (share, stream, results) = result??;
             recording.merge_share(share, results.recording);
+            verdict.merge_verdict(results.verdict);
             usages[share.index - 1] = results.processors;
             // A client that closes appends to the log, which must not change during the verification.
             self.finished_streams.push(stream);
         }
-        Ok(usages)
+        Ok((usages, verdict))
     }
 }
 

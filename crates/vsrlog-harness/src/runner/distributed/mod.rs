@@ -3,6 +3,7 @@
 //! The *coordinator* is a usual run on an existing cluster that takes only the first share of the
 //! clients. Each *worker* takes another share of the same schedule. It polls the coordinator over TCP
 //! for the stage of the run, and finally sends what it recorded, for one verification and one report.
+//! With `[groups]`, a process has all clients of its groups, verifies those itself, and sends no histories.
 //! Every process reads its own scenario and configuration, and no message names anything to run.
 
 mod clock;
@@ -21,6 +22,7 @@ use vsrlog::Config;
 
 pub(super) use self::coordinator::Coordinator;
 pub use self::worker::run_worker;
+use super::groups::GroupVerdict;
 use crate::load::{Recording, Share};
 use crate::processors::ProcessorUsage;
 use crate::scenario::Scenario;
@@ -78,6 +80,8 @@ enum Stage {
 struct WorkerResults {
     recording: Recording,
     processors: ProcessorUsage,
+    /// Empty unless the scenario has groups.
+    verdict: GroupVerdict,
 }
 
 async fn send_message(stream: &mut TcpStream, message: &impl Serialize) -> anyhow::Result<()> {

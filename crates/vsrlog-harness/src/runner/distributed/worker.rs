@@ -19,8 +19,6 @@ use super::{
 };
 use crate::driver::Driver;
 use crate::load::{OpenLoop, Recorder, TimeBase, prefault_heap};
-use crate::processors::ProcessorUsage;
-use crate::runner::loading::wait_for_replies;
 use crate::runner::{Run, RunOptions, create_control_runtime, existing};
 use crate::scenario::Scenario;
 
@@ -123,24 +121,22 @@ impl<D: Driver> Run<D> {
         let stage_copy = stage_sender.clone();
         let mut polling =
             tokio::spawn(poller.poll_stages(Arc::clone(&has_connected_clients), stage_copy, stop));
-        let (_load, processors) = tokio::select! {
+        let (_load, mut results) = tokio::select! {
             biased;
             result = &mut polling => {
                 result?.context("the coordinator has ended the run")?;
                 unreachable!("polling stops only below");
             }
-            result = self.send_share(&recorder, stages, &has_connected_clients) => result?,
+            result = self.send_share(recorder, stages, &has_connected_clients) => result?,
         };
         drop(stop_sender);
         let Poller { mut stream, samples, .. } = polling.await??;
 
-        let mut recording = recorder.finish_recording();
-        for history in &mut recording.histories {
+        for history in &mut results.recording.histories {
             history.convert_times(|time_ns| samples.convert_time(time_ns));
         }
-        let request_count = recording.timings.len();
+        let request_count = results.recording.timings.len();
         self.progress.print_line(&format!("sending the records of {request_count} requests"));
-        let results = Box::new(WorkerResults { recording, processors });
         send_message(&mut stream, &WorkerMessage::Results(results)).await?;
         // The clients stay until the coordinator closes, because closing them appends to the log.
         anyhow::ensure!(stream.read(&mut [0]).await? == 0, "the coordinator sent surplus bytes");
@@ -151,13 +147,19 @@ impl<D: Driver> Run<D> {
     /// Returns when every request of this process has completed.
     async fn send_share(
         &self,
-        recorder: &Recorder,
+        recorder: Recorder,
         mut stages: watch::Receiver<Progress>,
         has_connected_clients: &AtomicBool,
-    ) -> anyhow::Result<(Arc<OpenLoop<D>>, ProcessorUsage)> {
+    ) -> anyhow::Result<(Arc<OpenLoop<D>>, Box<WorkerResults>)> {
         let phase = self.scenario.list_phases()[0];
         stages.wait_for(|(stage, _)| *stage != Stage::LoadingAccounts).await?;
-        let clients = self.connect_clients(&self.create_connectors()?, recorder, phase).await?;
+        let (clients, groups) = match self.scenario.groups {
+            Some(_) => self.open_groups(&recorder).await?,
+            None => (
+                self.connect_clients(&self.create_connectors()?, &recorder, phase).await?,
+                Vec::new(),
+            ),
+        };
         prefault_heap(&self.scenario);
         has_connected_clients.store(true, Relaxed);
         let (Stage::Offering { unix_origin, .. }, Some(origin)) =
@@ -169,8 +171,9 @@ impl<D: Driver> Run<D> {
         let load = self.create_load(clients, phase, time_base, origin);
         let (number, count) = (self.share.index + 1, self.share.count);
         self.progress.print_line(&format!("offering share {number} of {count}"));
-        let send_and_drain = async { wait_for_replies(recorder, load.send_requests().await).await };
-        let ((), (processors, _)) = tokio::try_join!(send_and_drain, self.measure_harness(&load))?;
-        Ok((load, processors))
+        let processors = self.send_load(&load, &recorder).await?;
+        let mut recording = recorder.finish_recording();
+        let verdict = self.verify_groups(groups, &mut recording).await;
+        Ok((load, Box::new(WorkerResults { recording, processors, verdict })))
     }
 }
