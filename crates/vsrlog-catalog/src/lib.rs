@@ -19,6 +19,7 @@
 
 mod catalog;
 mod error;
+mod load_meter;
 mod membership_step;
 mod placement;
 mod planner;
@@ -26,9 +27,11 @@ mod queries;
 mod rebuild;
 mod reconciler;
 mod records;
+mod traffic;
 
 pub use self::catalog::{Catalog, Request};
 pub use self::error::{CatalogError, NodeShortage};
+pub use self::load_meter::{LoadMeter, LoadReport, LoadReporter, OP_COST_BYTES};
 pub use self::membership_step::{MembershipStep, plan_membership_step};
 pub use self::placement::{derive_replica_id, select_catalog_nodes};
 pub use self::queries::{Answer, Assignments, GroupLookup, NodeSummary, Query};

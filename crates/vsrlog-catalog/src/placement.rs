@@ -114,10 +114,7 @@ impl<'a> Placement<'a> {
             catalog.nodes.keys().map(|&node| (node, NodeLoad::default())).collect();
         for group in catalog.groups.values() {
             let current_move = group.find_move().filter(|current_move| !current_move.is_cancelled);
-            let (members, primary) = match current_move {
-                Some(_) => (group.iter_next_members().collect(), group.get_next_primary()),
-                None => (Vec::from_iter(&group.route.members), group.preferred_primary),
-            };
+            let (members, primary) = group.get_planned_members();
             for member in members {
                 let load = loads.entry(member.node).or_default();
                 load.replica_count += 1;
@@ -165,18 +162,20 @@ impl<'a> Placement<'a> {
         }
     }
 
-    /// Returns the nodes for a new group.
+    /// Returns the nodes for a new group, and prefers those that satisfy `is_preferred`.
     pub(crate) fn select_nodes(
         &self,
         specification: &GroupSpecification,
+        is_preferred: impl Fn(NodeId) -> bool,
     ) -> Result<Vec<NodeId>, Box<NodeShortage>> {
         let GroupSpecification { ref state_machine, replica_count } = *specification;
         let zones: BTreeSet<u8> = self.zone_nodes.keys().copied().collect();
         let replica_count = compute_voter_count(replica_count, zones.len());
         let nodes = spread_replicas(&zones, replica_count, |zone, selected| {
-            self.zone_nodes[&zone].iter().copied().find(|&(_, node)| {
+            let mut nodes = self.zone_nodes[&zone].iter().copied().filter(|&(_, node)| {
                 !selected.contains(&node) && self.find_obstacle(node, state_machine).is_none()
-            })
+            });
+            nodes.clone().find(|&(_, node)| is_preferred(node)).or_else(|| nodes.next())
         });
         nodes.ok_or_else(|| self.describe_shortage(specification))
     }
@@ -205,13 +204,14 @@ impl<'a> Placement<'a> {
         Box::new(shortage)
     }
 
-    /// Returns the least loaded node with fewer than `replica_limit` replicas that can replace `source`, and the id of
-    /// its replica. The group's spread over the zones stays as it is, and a target that has failed comes last.
+    /// Returns the least loaded node with fewer than `replica_limit` replicas that satisfies `predicate` and can replace
+    /// `source`, and the id of its replica. The group's spread over the zones stays as it is, and a target that has failed comes last.
     pub(crate) fn select_target(
         &self,
         group: &GroupRecord,
         source: &RouteMember,
         replica_limit: usize,
+        predicate: impl Fn(NodeId) -> bool,
     ) -> Option<(ReplicaId, NodeId)> {
         let members = &group.route.members;
         let count_members = |zone| members.iter().filter(|member| member.zone == zone).count();
@@ -220,7 +220,7 @@ impl<'a> Placement<'a> {
         });
         let candidates = zones.filter_map(|(_, nodes)| {
             self.find_target(group, nodes.range(..(replica_limit, NodeId(0))), |node| {
-                select_replica_id(group, node, &[]).is_some()
+                predicate(node) && select_replica_id(group, node, &[]).is_some()
             })
         });
         let (_, node) = candidates.min()?;

@@ -1,17 +1,22 @@
 //! Proposes the next changes of the catalog. A proposal may be outdated when it is applied, and is then refused.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod balancer;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vsrlog_format::route::{NodeId, RouteMember};
+use vsrlog_format::route::NodeId;
 use vsrlog_format::types::{Checksum, ClusterId, ReplicaId};
 
 use crate::catalog::{Catalog, Request};
 use crate::placement::{Layout, Placement};
 use crate::records::{GroupRecord, GroupState, NodeState};
+use crate::traffic::Traffic;
 
-/// Bounds the size of a plan, and the number of simultaneous formations.
+/// Bounds the size of a plan.
 const MAX_REQUEST_COUNT: usize = 128;
+/// The number of groups that form on a node at a time.
+const MAX_FORMING_COUNT: usize = 64;
 /// The number of replicas that a node copies at a time.
 const MAX_INCOMING_COUNT: usize = 4;
 /// A formation whose nodes all run can still be stuck, as when they cannot reach each other.
@@ -20,6 +25,7 @@ const FORMATION_TIMEOUT: Duration = Duration::from_secs(60);
 struct Planner<'a> {
     catalog: &'a Catalog,
     placement: Placement<'a>,
+    traffic: Traffic,
     replacement_timeout: Duration,
     requests: Vec<Request>,
 }
@@ -30,19 +36,15 @@ pub(crate) fn plan_changes(
     replacement_timeout: Duration,
     nonce: u128,
 ) -> Vec<Request> {
-    let placement = Placement::new(catalog);
-    let mut planner = Planner { catalog, placement, replacement_timeout, requests: Vec::new() };
+    let (placement, traffic) = (Placement::new(catalog), Traffic::new(catalog));
+    let mut planner =
+        Planner { catalog, placement, traffic, replacement_timeout, requests: Vec::new() };
     planner.plan_removals();
     planner.plan_creations(nonce);
     // Repairs come first, because they compete with balancing for the same targets.
     let groups = catalog.groups.values();
     let healthy_groups: Vec<_> = groups.filter(|group| planner.plan_repair(group)).collect();
-    let moved_ids = planner.balance_replicas(&healthy_groups);
-    for group in healthy_groups {
-        if !moved_ids.contains(&group.route.group_id) {
-            planner.balance_primary(group);
-        }
-    }
+    planner.balance_groups(healthy_groups);
     planner.requests.truncate(MAX_REQUEST_COUNT);
     planner.requests
 }
@@ -68,19 +70,28 @@ impl Planner<'_> {
     }
 
     fn plan_creations(&mut self, nonce: u128) {
-        let mut forming_count =
-            self.catalog.groups.values().filter(|group| group.is_forming()).count();
+        let mut forming_counts = BTreeMap::<NodeId, usize>::new();
+        for group in self.catalog.groups.values().filter(|group| group.is_forming()) {
+            group
+                .iter_members()
+                .for_each(|member| *forming_counts.entry(member.node).or_default() += 1);
+        }
         let mut pending_groups: Vec<_> = self.catalog.pending_groups.iter().collect();
         pending_groups.sort_by_key(|(_, pending)| pending.generation);
         for (name, pending) in pending_groups {
-            if forming_count >= MAX_REQUEST_COUNT / 2 {
+            let has_room = |node| self.traffic.has_room(node, node, 0.0);
+            let Ok(nodes) = self.placement.select_nodes(&pending.specification, has_room) else {
+                continue;
+            };
+            let is_busy = |node| forming_counts.get(node) >= Some(&MAX_FORMING_COUNT);
+            if self.requests.len() >= MAX_REQUEST_COUNT / 2 || nodes.iter().any(is_busy) {
                 return;
             }
-            let Ok(nodes) = self.placement.select_nodes(&pending.specification) else { continue };
             let get_primary_count = |&node: &NodeId| self.placement.get_load(node).primary_count;
             let preferred_primary =
                 nodes.iter().copied().min_by_key(get_primary_count).expect("a group has a replica");
             for &node in &nodes {
+                *forming_counts.entry(node).or_default() += 1;
                 self.placement.update_load(node, |load| {
                     load.replica_count += 1;
                     load.primary_count += usize::from(node == preferred_primary);
@@ -94,7 +105,6 @@ impl Planner<'_> {
                 members: (0..).map(ReplicaId).zip(nodes).collect(),
                 preferred_primary,
             });
-            forming_count += 1;
         }
     }
 
@@ -141,7 +151,16 @@ impl Planner<'_> {
                 }
                 let is_whole = members.len() >= group.replica_count;
                 let replacements = sources.iter().filter(|_| is_whole).filter_map(|source| {
-                    let target = self.placement.select_target(group, source, usize::MAX)?;
+                    let load = self.traffic.get_replica_load(group, source.node);
+                    let has_room = |node| {
+                        self.traffic.has_room(node, node, load)
+                            && !group.failed_targets.contains(&node)
+                    };
+                    let target =
+                        (self.placement.select_target(group, source, usize::MAX, has_room))
+                            .or_else(|| {
+                                self.placement.select_target(group, source, usize::MAX, |_| true)
+                            })?;
                     Some(Layout { sources: vec![source.node], targets: vec![target] })
                 });
                 let mut layouts: Vec<_> = replacements.collect();
@@ -156,18 +175,6 @@ impl Planner<'_> {
             _ => {}
         }
         false
-    }
-
-    /// Returns whether it has planned to replace `source` with a node that has fewer than `replica_limit` replicas.
-    fn plan_move(
-        &mut self,
-        group: &GroupRecord,
-        source: &RouteMember,
-        replica_limit: usize,
-    ) -> bool {
-        self.placement.select_target(group, source, replica_limit).is_some_and(|target| {
-            self.plan_layout(group, Layout { sources: vec![source.node], targets: vec![target] })
-        })
     }
 
     /// Returns whether it has planned the move. That waits for busy targets, because a move to the second best would be
@@ -192,44 +199,11 @@ impl Planner<'_> {
             self.placement.update_load(group.preferred_primary, |load| load.primary_count -= 1);
             self.placement.update_load(node, |load| load.primary_count += 1);
         }
+        for (&source, &(_, target)) in sources.iter().zip(&targets) {
+            self.traffic.move_load(source, target, self.traffic.get_replica_load(group, source));
+        }
         let (group_id, generation) = (group.route.group_id, group.route.generation);
         self.requests.push(Request::StartMove { group_id, generation, sources, targets });
         true
-    }
-
-    /// Moves at most one replica from each node, starting with the most loaded, and returns the ids of their groups. The
-    /// catalog stays where it is, because clients must search for it.
-    fn balance_replicas(&mut self, groups: &[&GroupRecord]) -> BTreeSet<ClusterId> {
-        let mut node_replicas = BTreeMap::<_, Vec<_>>::new();
-        for &group in groups.iter().filter(|group| !group.is_catalog()) {
-            for member in &group.route.members {
-                let replica_count = self.placement.get_load(member.node).replica_count;
-                node_replicas
-                    .entry((replica_count, member.node))
-                    .or_default()
-                    .push((group, member));
-            }
-        }
-        let mut moved_ids = BTreeSet::new();
-        for ((replica_count, _), replicas) in node_replicas.into_iter().rev() {
-            let moved_replica = replicas.into_iter().find(|(group, source)| {
-                !moved_ids.contains(&group.route.group_id)
-                    && self.plan_move(group, source, replica_count - 1)
-            });
-            moved_ids.extend(moved_replica.map(|(group, _)| group.route.group_id));
-        }
-        moved_ids
-    }
-
-    fn balance_primary(&mut self, group: &GroupRecord) {
-        let get_primary_count = |&node: &NodeId| self.placement.get_load(node).primary_count;
-        let nodes = group.route.members.iter().map(|member| member.node);
-        let node = nodes.min_by_key(get_primary_count).expect("an active group has a member");
-        if get_primary_count(&node) + 1 < get_primary_count(&group.preferred_primary) {
-            self.placement.update_load(group.preferred_primary, |load| load.primary_count -= 1);
-            self.placement.update_load(node, |load| load.primary_count += 1);
-            let (group_id, generation) = (group.route.group_id, group.route.generation);
-            self.requests.push(Request::PreferPrimary { group_id, generation, node });
-        }
     }
 }

@@ -134,7 +134,9 @@ impl Catalog {
             return Ok(GroupLookup::Placed(Box::new(group.clone())));
         }
         let pending = self.pending_groups.get(&name).ok_or(CatalogError::UnknownGroup(name))?;
-        Ok(GroupLookup::Pending(Placement::new(self).select_nodes(&pending.specification).err()))
+        Ok(GroupLookup::Pending(
+            Placement::new(self).select_nodes(&pending.specification, |_| true).err(),
+        ))
     }
 
     fn check_import(
@@ -148,7 +150,7 @@ impl Catalog {
         }
         let placement = Placement::new(self);
         let nodes = placement.describe_shortage(specification);
-        if let Err(shortage) = placement.select_nodes(specification) {
+        if let Err(shortage) = placement.select_nodes(specification, |_| true) {
             Err(CatalogError::NoRoom { name, shortage })
         } else if !nodes.usable_nodes.contains(&node) {
             Err(CatalogError::UnusableNode { node, nodes })
@@ -185,7 +187,7 @@ impl Catalog {
                 let is_unmovable = summary.record.state == NodeState::Draining
                     && group.state == GroupState::Active
                     && !group.tombstones.keys().any(|&node| self.is_running(node))
-                    && placement.select_target(group, member, usize::MAX).is_none()
+                    && placement.select_target(group, member, usize::MAX, |_| true).is_none()
                     && placement.select_layout(group, true).is_none();
                 summary.unmovable_count += usize::from(is_unmovable);
             }

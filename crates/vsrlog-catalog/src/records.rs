@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use vsrlog_format::route::{GroupRoute, NodeId, RouteMember};
 use vsrlog_format::types::{BootId, Epoch, ReplicaId};
 
+use crate::load_meter::LoadReport;
+
 /// The name in the route of the catalog's own group. No other group can have it.
 pub const CATALOG_NAME: &str = "";
 /// The epoch in the record of a group that an operator has deleted.
@@ -49,6 +51,8 @@ pub struct NodeReport {
     pub primary_count: usize,
     /// The number of its replicas that are not ready.
     pub unready_count: usize,
+    /// The recent loads of its replicas.
+    pub load: LoadReport,
 }
 
 /// What an operator has decided about a node.
@@ -187,6 +191,14 @@ impl GroupRecord {
     pub fn get_next_primary(&self) -> NodeId {
         let nodes = self.iter_next_members().map(|member| member.node);
         nodes.max_by_key(|&node| node == self.preferred_primary).unwrap_or(self.preferred_primary)
+    }
+
+    /// Returns the members and the preferred primary that it has once any move has finished or been undone.
+    pub(crate) fn get_planned_members(&self) -> (Vec<&RouteMember>, NodeId) {
+        match self.find_move().is_some_and(|current_move| !current_move.is_cancelled) {
+            true => (self.iter_next_members().collect(), self.get_next_primary()),
+            false => (Vec::from_iter(&self.route.members), self.preferred_primary),
+        }
     }
 
     /// Returns the route that includes the targets of a move.

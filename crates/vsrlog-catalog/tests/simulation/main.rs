@@ -1,6 +1,7 @@
 //! Simulates deployments under faults. `world` checks the safety rules at each event, and `convergence` the result.
 //! `CATALOG_SEED_COUNT` sets the number of seeds with random faults.
 
+mod balancing;
 mod convergence;
 mod layouts;
 mod model;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use vsrlog_catalog::{
     Action, Answer, Assignments, CATALOG_NAME, Catalog, GroupRecord, GroupSpecification,
-    GroupState, HEARTBEAT_INTERVAL, LocalState, MembershipStep, NodeLocation, NodeReport, Query,
-    Reconciler, Request, StoredReplica, derive_replica_id, plan_membership_step,
+    GroupState, HEARTBEAT_INTERVAL, LoadReporter, LocalState, MembershipStep, NodeLocation,
+    NodeReport, Query, Reconciler, Request, StoredReplica, derive_replica_id, plan_membership_step,
     select_catalog_nodes, select_start_route,
 };
 use vsrlog_format::quorum::{Member, Membership};
@@ -31,6 +31,7 @@ pub(crate) struct Process {
     busy_ids: BTreeSet<ClusterId>,
     is_polling: bool,
     heartbeat_time: Duration,
+    load_reporter: LoadReporter,
 }
 
 #[derive(Clone)]
@@ -40,6 +41,7 @@ pub(crate) struct Node {
     pub(crate) saved_groups: Vec<GroupRecord>,
     pub(crate) directories: BTreeMap<ClusterId, Directory>,
     pub(crate) max_replica_count: usize,
+    pub(crate) core_count: usize,
     /// Whether it reaches only the catalog.
     pub(crate) is_partitioned: bool,
 }
@@ -75,6 +77,9 @@ pub(crate) struct World {
     pub(crate) groups: BTreeMap<ClusterId, Group>,
     /// The groups that an operator has created and not deleted, each with its id once clients could open it.
     pub(crate) expected_groups: BTreeMap<String, Option<ClusterId>>,
+    /// The true loads. Each report of one is off by up to 10%.
+    pub(crate) group_loads: BTreeMap<ClusterId, f64>,
+    pub(crate) handover_count: usize,
     pub(crate) move_count: usize,
     pub(crate) cancellation_count: usize,
     pub(crate) abandonment_count: usize,
@@ -96,6 +101,8 @@ impl World {
             nodes: Vec::new(),
             groups: BTreeMap::new(),
             expected_groups: BTreeMap::new(),
+            group_loads: BTreeMap::new(),
+            handover_count: 0,
             move_count: 0,
             cancellation_count: 0,
             abandonment_count: 0,
@@ -172,6 +179,7 @@ impl World {
             saved_groups: Vec::new(),
             directories: BTreeMap::new(),
             max_replica_count: 10_000,
+            core_count: 2,
             is_partitioned: false,
         });
         id
@@ -197,6 +205,7 @@ impl World {
             busy_ids: BTreeSet::new(),
             is_polling: false,
             heartbeat_time: self.time,
+            load_reporter: LoadReporter::default(),
         });
         self.schedule_event(Event::Tick((id, boot_id)));
     }
@@ -251,6 +260,7 @@ impl World {
             }
             Request::FinishMove { is_moved: true, .. } => self.move_count += 1,
             Request::FinishMove { is_moved: false, .. } => self.cancellation_count += 1,
+            Request::PreferPrimary { .. } => self.handover_count += 1,
             Request::AbandonFormation { .. } => self.abandonment_count += 1,
             _ => {}
         }
@@ -421,18 +431,31 @@ impl World {
             self.schedule_event(Event::ReadAssignments(owner, query));
         }
         if is_report_due {
-            let Node { ref location, max_replica_count, .. } = self.nodes[id.to_index()];
+            let Node {
+                ref location,
+                ref directories,
+                ref mut process,
+                max_replica_count,
+                core_count,
+                ..
+            } = self.nodes[id.to_index()];
+            let (location, load_reporter) =
+                (location.clone(), &mut process.as_mut().unwrap().load_reporter);
+            let loads = directories.keys().filter_map(|group_id| {
+                Some((
+                    *group_id,
+                    (self.group_loads.get(group_id)? * (0.9 + self.random.f64() / 5.0)) as u64,
+                ))
+            });
             let report = NodeReport {
                 boot_id,
                 state_machines: [STATE_MACHINE.into(), "vsrlog-catalog".into()].into(),
                 max_replica_count,
                 has_disk_space: true,
+                load: load_reporter.create_report(core_count, loads.collect()),
                 ..NodeReport::default()
             };
-            self.send_request(
-                Request::ReportNode { node: id, location: location.clone(), report },
-                None,
-            );
+            self.send_request(Request::ReportNode { node: id, location, report }, None);
         }
         if matches!(self.get_local_state(id, self.catalog_id), LocalState::Primary { .. }) {
             let nonce = self.random.u128(..);

@@ -177,9 +177,14 @@ fn find_counts(node: &NodeSummary) -> Option<[usize; 2]> {
     Some([report.primary_count, report.unready_count])
 }
 
+/// Returns the load of a running node's replicas.
+fn find_load(node: &NodeSummary) -> Option<u64> {
+    Some(node.record.report.as_ref().filter(|_| node.is_running)?.load.compute_total())
+}
+
 pub(super) fn format_nodes(nodes: &[NodeSummary]) -> String {
     let mut rows =
-        vec![create_header("node address zone state catalog replicas primaries unready")];
+        vec![create_header("node address zone state catalog replicas primaries unready load")];
     for node in nodes {
         let (id, location) = (node.id.to_string(), &node.record.location);
         let mut row = vec![id, location.address.clone(), location.zone.to_string()];
@@ -188,6 +193,9 @@ pub(super) fn format_nodes(nodes: &[NodeSummary]) -> String {
         );
         row.push(node.replica_count.to_string());
         row.extend(find_counts(node).into_iter().flatten().map(|count| count.to_string()));
+        row.extend(
+            find_load(node).map(|load| format!("{:.1} MiB/s", load as f64 / f64::from(1 << 20))),
+        );
         rows.push(row);
     }
     format_table(&rows)
@@ -202,6 +210,7 @@ fn to_json(node: &NodeSummary) -> serde_json::Value {
         "has_catalog": node.has_catalog,
         "replica_count": node.replica_count,
         "primary_count": find_counts(node).map(|[count, _]| count),
+        "load_bytes_per_s": find_load(node),
         "unready_count": find_counts(node).map(|[_, count]| count),
     })
 }

@@ -46,6 +46,9 @@ pub struct ReplicaStatus {
     pub commit: OpNumber,
     /// The highest op that it has applied.
     pub applied_op: OpNumber,
+    /// The size of the entries that it has passed to the executor since it started, or last restored a checkpoint.
+    #[serde(default)]
+    pub applied_bytes: u64,
     /// The number of its entries that are damaged and not yet repaired.
     pub damaged_op_count: u64,
     /// An op before the gap in its log that a read has found damaged. No peer repairs it.
@@ -335,6 +338,7 @@ impl Replica {
             synced_op: self.consensus.get_log().get_synced_op(),
             commit: self.consensus.get_commit(),
             applied_op: self.state.get_apply_feed().get_applied_op(),
+            applied_bytes: self.state.get_apply_feed().get_sent_bytes(),
             damaged_op_count: self.consensus.get_log().count_damaged_ops(),
             damaged_preserved_op: self.state.get_required_log().find_damaged_op(),
             unconfirmed_ops: self.state.list_unconfirmed_ops(&create_context!(self), &self.repair),

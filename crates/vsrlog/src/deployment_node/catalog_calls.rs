@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use vsrlog_catalog::{
-    Answer, Assignments, CatalogError, HEARTBEAT_INTERVAL, NodeReport, Query, Request,
+    Answer, Assignments, CatalogError, HEARTBEAT_INTERVAL, LoadReporter, NodeReport, Query, Request,
 };
 use vsrlog_format::quorum::Membership;
 
@@ -36,6 +36,8 @@ pub(super) fn select_poll_interval(change_time: Instant) -> Duration {
 /// Sends heartbeats until the catalog refuses the node.
 pub(super) async fn send_heartbeats(context: &Arc<NodeContext>) -> CatalogError {
     let (node, mut is_failing) = (context.id, false);
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut load_reporter = LoadReporter::default();
     let mut locations = context.config.iter_node_locations();
     let (_, location) = locations.find(|&(id, _)| id == node).expect("the node has started");
     loop {
@@ -52,6 +54,7 @@ pub(super) async fn send_heartbeats(context: &Arc<NodeContext>) -> CatalogError 
                 .is_some_and(|time| time.elapsed() < FAILURE_DURATION),
             primary_count: status.primary_count,
             unready_count: status.unready_replicas.len(),
+            load: load_reporter.create_report(core_count, status.loads),
         };
         let request = Request::ReportNode { node, location: location.clone(), report };
         match context.catalog.submit_request(&request).await {

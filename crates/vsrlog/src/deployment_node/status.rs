@@ -21,6 +21,8 @@ pub struct NodeStatus {
     pub unlisted_groups: Vec<ClusterId>,
     /// Whether it has read its groups from the catalog since it started. Until then it may lack some.
     pub is_synchronized: bool,
+    /// The recent load of each replica.
+    pub(super) loads: Vec<(ClusterId, u64)>,
     pub(super) update_time: Option<Instant>,
 }
 

@@ -9,7 +9,7 @@ use futures_util::FutureExt;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
-use vsrlog_catalog::{Action, GroupRecord, LocalState, Reconciler, StoredReplica};
+use vsrlog_catalog::{Action, GroupRecord, LoadMeter, LocalState, Reconciler, StoredReplica};
 use vsrlog_core::FatalError;
 use vsrlog_format::quorum::Membership;
 use vsrlog_format::types::ClusterId;
@@ -36,6 +36,7 @@ struct Slot {
     /// Whether its last replica has stopped because the group has removed it.
     is_removed: bool,
     is_busy: bool,
+    load_meter: LoadMeter,
     /// No action starts before this time, unless the record changes.
     retry_time: Option<Instant>,
     /// The failures since the replica was last ready, and the last one's message.
@@ -281,6 +282,13 @@ impl Supervisor {
         if is_ready {
             (slot.failure_count, slot.error) = (0, None);
         }
+        match status.as_ref().filter(|_| is_ready) {
+            Some(status) => {
+                slot.load_meter.record_progress(now, status.applied_op, status.applied_bytes)
+            }
+            None => slot.load_meter.discard_interval(),
+        }
+        node_status.loads.extend(status.is_some().then(|| (group_id, slot.load_meter.get_load())));
         if self.reconciler.is_unlisted(group_id) {
             node_status.unlisted_groups.push(group_id);
         } else if group.has_member(self.context.id) {
