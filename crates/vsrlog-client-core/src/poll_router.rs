@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use vsrlog_format::quorum::{Member, MemberRole};
 use vsrlog_format::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 use super::ReadTarget;
+use super::polls::PollRequest;
 use super::router::Router;
 
 /// Above the time for which a replica holds a poll.
@@ -48,18 +50,24 @@ impl PollRouter {
         self.unreachable.contains(replica)
     }
 
-    /// Selects the receiver of a first attempt. That is `preferred`, unless it is the primary or another
-    /// replica is more promising.
+    /// Selects the receiver of a first attempt. That is the caller's preferred one, unless it is the primary or another
+    /// replica is more promising. A subscription goes to a standby in the entry point's zone, for which no commit waits.
     pub(super) fn select_first_replica(
         &self,
         router: &Router,
-        preferred: Option<ReplicaId>,
+        request: PollRequest,
         now: Instant,
     ) -> ReplicaId {
         // The entry point is near, connected, and differs among clients.
-        let preferred =
-            preferred.or(router.find_nearest_replica()).unwrap_or(router.get_entry_point());
-        let replica = router.get_membership().iter_replicas().min_by_key(|&replica| {
+        let preferred = request
+            .preferred_replica
+            .or(router.find_nearest_replica())
+            .unwrap_or(router.get_entry_point());
+        let membership = router.get_membership();
+        let zone = membership.find_zone(router.get_entry_point());
+        let is_near_standby =
+            |member: &Member| member.role == MemberRole::Standby && Some(member.zone) == zone;
+        let replica = membership.iter_replicas().min_by_key(|&replica| {
             let is_avoided = self.avoidance_end_times.get(&replica).is_some_and(|&time| now < time);
             let is_remote = Some(replica) != router.find_nearest_replica();
             (
@@ -67,6 +75,9 @@ impl PollRouter {
                 is_avoided,
                 is_remote && !router.get_recommended_replicas().contains(replica),
                 is_remote && replica == router.get_primary(),
+                request.is_subscription
+                    && is_remote
+                    && !membership.find_member(replica).is_some_and(is_near_standby),
                 replica < preferred,
             )
         });

@@ -117,11 +117,9 @@ impl Query {
     pub(super) fn start_poll(&mut self, context: &mut Context, request: PollRequest) {
         let replica = match request.target {
             ReadTarget::Replica(replica) => replica,
-            ReadTarget::Any => context.poll_router.select_first_replica(
-                &context.router,
-                request.preferred_replica,
-                context.now,
-            ),
+            ReadTarget::Any => {
+                context.poll_router.select_first_replica(&context.router, request, context.now)
+            }
         };
         self.start_attempt(context, request, replica);
         while request.is_broadcast

@@ -1,5 +1,7 @@
 //! The attempts of polls.
 
+use vsrlog_format::quorum::{Member, MemberRole};
+
 use super::*;
 use crate::poll_router::MIN_ATTEMPT_TIMEOUT;
 
@@ -68,6 +70,31 @@ fn poll_moves_only_when_its_replica_is_no_longer_recommended() {
         fixture.deliver_notification(2, 3, entry_points);
         fixture.advance_time(Duration::from_millis(5));
         assert_eq!(fixture.take_receivers(), expected_receivers);
+    }
+}
+
+#[test]
+fn only_a_subscription_prefers_a_recommended_standby_in_its_zone() {
+    for (is_subscription, zone, entry_points, is_preferred) in [
+        (true, 0, 0b1111, true),
+        (false, 0, 0b1111, false),
+        (true, 1, 0b1111, false),
+        (true, 0, 0b0111, false),
+    ] {
+        let mut fixture = Fixture::new(ClientConfig::default(), 3);
+        fixture.client.set_nearest_replica(fixture.now, None);
+        let mut members = Membership::new(Epoch(1), vec![0; 3]).unwrap().get_members().to_vec();
+        members.push(Member { id: ReplicaId(3), zone, role: MemberRole::Standby, address: None });
+        let body = Body::new(Membership::from_members(Epoch(1), members).unwrap().encode());
+        fixture.deliver_from(0, 1, Payload::MembershipNotification(message::NoFields {}, body));
+        fixture.deliver_notification(2, 3, entry_points);
+        fixture.client.handle_connected(fixture.now, ReplicaId(3));
+        fixture.sent.clear();
+
+        let preferred_replica = Some(ReplicaId(0));
+        fixture.start_poll(PollRequest { is_subscription, preferred_replica, ..SUBSCRIPTION });
+
+        assert_eq!(fixture.take_poll().0, if is_preferred { 3 } else { 0 });
     }
 }
 

@@ -7,7 +7,7 @@ use vsrlog_format::entry::{ENTRY_HEADER_SIZE, EntryKind};
 use vsrlog_format::memory::{MemoryBudget, UNSAVED_BYTES_PER_ENTRY_BYTE};
 use vsrlog_format::operator::OperatorCommand;
 use vsrlog_format::types::View;
-use vsrlog_sim::{A, B, ClientId, Cluster, MIN_PAYLOAD_SIZE, Stage};
+use vsrlog_sim::{A, B, CallOptions, ClientId, Cluster, MIN_PAYLOAD_SIZE, Stage};
 
 use crate::script::*;
 
@@ -48,6 +48,30 @@ fn overdue_checkpoint_slows_admission_without_a_gap() {
     let max_latency = run_load(&mut cluster, client, Duration::from_millis(50));
     assert!(max_latency <= compute_latency_bound(&cluster), "{max_latency:?}");
     assert_eq!(cluster.count_event(TraceEvent::ReachedCheckpointOverrun), 0);
+    assert_eq!(cluster.count_started_views(), 1);
+}
+
+#[test]
+fn light_requests_pass_a_bulk_load_that_waits_for_a_checkpoint() {
+    const BATCH_BYTES: usize = 100_000;
+    let (mut cluster, light_client) = start_with_protocol(ProtocolConfig {
+        checkpoint_interval_bytes: 5 * BATCH_BYTES,
+        max_checkpoint_overrun_bytes: 10 * BATCH_BYTES,
+        ..Default::default()
+    });
+    ALL.into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+    let (bulk_client, options) =
+        (cluster.add_client(), CallOptions { request_size: BATCH_BYTES, ..Default::default() });
+    let calls = Vec::from_iter((0..40).map(|_| cluster.submit_request_with(bulk_client, options)));
+    cluster.run_for(Duration::from_millis(200));
+
+    let max_latency = run_load(&mut cluster, light_client, Duration::from_millis(300));
+
+    assert!(max_latency <= 2 * compute_latency_bound(&cluster), "{max_latency:?}");
+    let reply_count = calls.iter().filter(|&&call| cluster.get_result(call).is_some()).count();
+    assert!((12..20).contains(&reply_count), "{reply_count} batches are answered");
+    ALL.into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
+    calls.into_iter().for_each(|call| _ = cluster.wait_for_reply(call));
     assert_eq!(cluster.count_started_views(), 1);
 }
 

@@ -7,14 +7,15 @@ use vsrlog_core::ProtocolConfig;
 use vsrlog_format::types::ReplicaId;
 use vsrlog_sim::{
     A, B, Bottleneck, C, CallId, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions,
+    Stage,
 };
 
 const REPLICAS: [ReplicaId; 3] = [A, B, C];
 const STEP: Duration = Duration::from_millis(1);
 
 /// Starts three replicas whose links carry `bytes_per_s`, and `client_count` clients with sessions at all of them.
-fn start_with_links(bytes_per_s: u64, client_count: usize) -> (Cluster, Vec<ClientId>) {
-    let mut options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+fn start_with_links(seed: u64, bytes_per_s: u64, client_count: usize) -> (Cluster, Vec<ClientId>) {
+    let mut options = ClusterOptions { seed, zones: vec![0, 1, 2], ..Default::default() };
     options.storage.segment_size = 4 << 20;
     options.network.encode_probability = 0.0;
     options.network.set_zone_round_trips(&options.zones, |_, _| Duration::from_millis(2));
@@ -54,6 +55,7 @@ fn count_replies(cluster: &Cluster, calls: &[CallId]) -> usize {
 
 /// Offers `factor` times the capacity with `timeout`, and requires that 90% of the capacity is answered in time.
 fn check_timely_goodput(
+    seed: u64,
     client_count: usize,
     request_size: usize,
     timeout: Duration,
@@ -66,12 +68,12 @@ fn check_timely_goodput(
     let bytes_per_s = (CALLS_PER_S * request_size * 2 / sender_count) as u64;
     let options = CallOptions { request_size, ..Default::default() };
     let capacity = {
-        let (mut cluster, clients) = start_with_links(bytes_per_s, 12);
+        let (mut cluster, clients) = start_with_links(seed, bytes_per_s, 12);
         let calls =
             offer_load(&mut cluster, &clients, options, 2 * CALLS_PER_S, Duration::from_secs(4));
         count_replies(&cluster, &calls)
     };
-    let (mut cluster, clients) = start_with_links(bytes_per_s, client_count);
+    let (mut cluster, clients) = start_with_links(seed, bytes_per_s, client_count);
     let (options, calls_per_s) = (CallOptions { timeout, ..options }, factor * CALLS_PER_S);
     offer_load(&mut cluster, &clients, options, calls_per_s, Duration::from_secs(4));
 
@@ -99,29 +101,30 @@ fn check_timely_goodput(
 }
 
 #[test]
-fn few_clients_get_the_capacity_within_their_timeouts() {
-    for factor in [2, 10] {
-        check_timely_goodput(6, 32_000, Duration::from_millis(200), factor);
+fn clients_with_medium_requests_get_the_capacity_within_their_timeouts() {
+    for (seed, factor) in [(0, 2), (1, 2), (2, 10)] {
+        check_timely_goodput(seed, 6, 32_000, Duration::from_millis(200), factor);
+        check_timely_goodput(seed, 16, 32_000, Duration::from_millis(100), factor);
     }
 }
 
 #[test]
 fn clients_with_full_batches_get_the_capacity_within_their_timeouts() {
-    for factor in [2, 10] {
-        check_timely_goodput(15, 250_000, Duration::from_millis(150), factor);
+    for (seed, factor) in [(0, 2), (1, 2), (2, 10)] {
+        check_timely_goodput(seed, 15, 250_000, Duration::from_millis(150), factor);
     }
 }
 
 #[test]
 fn clients_with_small_requests_get_the_capacity_within_their_timeouts() {
-    check_timely_goodput(15, 4_000, Duration::from_millis(300), 4);
+    check_timely_goodput(0, 15, 4_000, Duration::from_millis(300), 4);
 }
 
 #[test]
 fn small_request_waits_behind_few_batches_of_a_bulk_load() {
     const BATCH_BYTES: usize = 250_000;
     // A batch occupies the link of its entry point for 15 ms.
-    let (mut cluster, clients) = start_with_links(BATCH_BYTES as u64 * 200 * 2 / 3, 15);
+    let (mut cluster, clients) = start_with_links(0, BATCH_BYTES as u64 * 200 * 2 / 3, 15);
     let (light_clients, bulk_clients) = clients.split_at(3);
     let options = CallOptions { request_size: BATCH_BYTES, ..Default::default() };
     let senders = bulk_clients.iter().cycle().take(480);
@@ -145,7 +148,7 @@ fn small_request_waits_behind_few_batches_of_a_bulk_load() {
 
 #[test]
 fn timeout_of_twice_the_latency_does_not_reduce_the_throughput() {
-    let (mut cluster, clients) = start_with_links(1 << 30, 6);
+    let (mut cluster, clients) = start_with_links(0, 1 << 30, 6);
     let zones = cluster.get_options().zones.clone();
     let network = cluster.get_network_options_mut();
     network.set_zone_round_trips(&zones, |_, _| Duration::from_millis(20));
@@ -157,4 +160,27 @@ fn timeout_of_twice_the_latency_does_not_reduce_the_throughput() {
 
     cluster.run_for(timeout);
     assert_eq!(count_replies(&cluster, &calls), calls.len());
+}
+
+#[test]
+fn disks_that_become_slow_do_not_limit_a_load_that_they_can_take() {
+    let (mut cluster, clients) = start_with_links(0, 1 << 30, 6);
+    let (light_clients, bulk_clients) = clients.split_at(3);
+    let options = CallOptions { request_size: 250_000, ..Default::default() };
+    let mut calls = Vec::new();
+    for second in 0..10 {
+        if second == 1 {
+            REPLICAS.into_iter().for_each(|replica| cluster.slow_stage(replica, Stage::Write, 400));
+        }
+        for index in 0..30 {
+            cluster.submit_request(light_clients[index % 3]);
+            calls.push(cluster.submit_request_with(bulk_clients[index % 3], options));
+            cluster.run_for(Duration::from_secs(1) / 30);
+        }
+        let waiting_count = calls.len() - count_replies(&cluster, &calls);
+        assert!(
+            waiting_count <= 15,
+            "{waiting_count} batches are unanswered after second {second}"
+        );
+    }
 }

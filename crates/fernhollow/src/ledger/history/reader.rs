@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
+use crossbeam_channel::{Receiver, Sender, bounded};
 use vsrlog::{Checkpoint, CheckpointError, PrefetchJob};
 
 use super::FullRecord;
@@ -10,8 +11,42 @@ use crate::ledger::id_filter::IdFilter;
 use crate::ledger::journal::{ChunkCache, ChunkSource, JournalState, find_records};
 use crate::records::get_id_time_ms;
 
+/// The ids of a job with more id times than this are *scattered*: each needs its own reads.
+const MAX_CLUSTERED_TIME_COUNT: usize = 512;
+
+/// So many jobs of scattered ids run at once, in order of arrival. Otherwise all would end together, and their requests
+/// would occupy the apply thread without a gap.
+const MAX_SCATTERED_JOB_COUNT: usize = 2;
+
+/// A channel with one message for each running job.
+#[derive(Clone)]
+struct JobSlots(Sender<()>, Receiver<()>);
+
+impl Default for JobSlots {
+    fn default() -> Self {
+        let (sender, receiver) = bounded(MAX_SCATTERED_JOB_COUNT);
+        Self(sender, receiver)
+    }
+}
+
+struct JobSlot<'a>(&'a Receiver<()>);
+
+impl JobSlots {
+    fn acquire_slot(&self) -> JobSlot<'_> {
+        self.0.send(()).expect("the receiver is in `self`");
+        JobSlot(&self.1)
+    }
+}
+
+impl Drop for JobSlot<'_> {
+    fn drop(&mut self) {
+        self.0.recv().expect("the slot has sent a message");
+    }
+}
+
 #[derive(Clone, Default)]
 pub(super) struct RecordReader {
+    scattered_jobs: JobSlots,
     cache: Arc<Mutex<ChunkCache>>,
     limit_bytes: Option<usize>,
 }
@@ -52,6 +87,13 @@ impl RecordReader {
         let source = ChunkSource { checkpoint: checkpoint.clone(), history };
         let (reader, filter, journal) = (self.clone(), Arc::clone(filter), Arc::clone(journal));
         Box::new(move || {
+            let time_count: usize = (loads.iter())
+                .map(|load| {
+                    load.ids.chunk_by(|&a, &b| get_id_time_ms(a) == get_id_time_ms(b)).count()
+                })
+                .sum();
+            let _slot = (time_count > MAX_CLUSTERED_TIME_COUNT)
+                .then(|| reader.scattered_jobs.acquire_slot());
             for load in loads {
                 match reader.find_records(&source, &load.ids, &filter, &journal) {
                     Ok(records) => load.set_records(records),

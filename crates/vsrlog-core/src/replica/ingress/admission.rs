@@ -7,7 +7,7 @@
 //! log never contains it twice.
 //!
 //! The queue is served in order of arrival. The entry points keep it short, and fair among their clients.
-//! While the stored data of a request is read, other sessions overtake it.
+//! While the stored data of a request is read, or a bulk request waits for a late checkpoint, other sessions overtake it.
 //!
 //! The executor reports the state machine's version together with the table. Admission pauses from a
 //! `Reconfigure` entry until its epoch starts, so every request is applied in the version that admitted it. Requests are validated
@@ -36,6 +36,7 @@ use vsrlog_format::types::{
 
 use crate::replica::action::{Action, Actions, TraceEvent};
 use crate::replica::context::StepContext;
+use crate::replica::ingress::bulk_window::get_max_light_cost;
 use crate::replica::ingress::evaluation::CheckedRequest;
 use crate::replica::ingress::inherited_entries::find_inherited_entries;
 use crate::replica::ingress::peer_validation::PeerValidation;
@@ -94,7 +95,7 @@ impl QueueItem {
     }
 }
 
-/// The items that have left the queue until the executor has read the stored data of a request.
+/// The items that have left the queue until the executor has read the stored data of a request, or bulk requests are admitted again.
 #[derive(Clone, Debug, Default)]
 struct HeldItems {
     items: Vec<(ReplicaId, QueueItem)>,
@@ -103,6 +104,8 @@ struct HeldItems {
     prefetching_sessions: BTreeSet<SessionId>,
     /// The index of the first item that needs a `Validate` command. The earlier ones wait for a job.
     first_unchecked_index: Option<usize>,
+    /// Whether a bulk request waits for a late checkpoint.
+    has_paced_request: bool,
 }
 
 impl HeldItems {
@@ -145,7 +148,7 @@ impl HeldItems {
     fn requeue_items(&mut self, queue: &mut VecDeque<(ReplicaId, QueueItem)>) {
         self.sessions.clear();
         self.prefetching_sessions.clear();
-        self.first_unchecked_index = None;
+        (self.first_unchecked_index, self.has_paced_request) = (None, false);
         self.items.drain(..).rev().for_each(|item| queue.push_front(item));
     }
 }
@@ -346,7 +349,7 @@ impl Admission {
         let timeout = Duration::from_millis(context.config.session_timeout_ms);
         let mut sessions = Sessions::new(active_version, timeout, summaries, context.get_now());
         let estimator = state.get_memory_limits().estimator;
-        self.checkpoint_schedule.record_entry(state.count_uncaptured_bytes());
+        self.checkpoint_schedule.record_entry(state.count_uncaptured_bytes(), false);
         for entry in &entries {
             let (header, body) = (entry.get_header(), entry.get_body());
             sessions.record_inherited_entry(header, context.get_now());
@@ -355,7 +358,7 @@ impl Admission {
             self.unapplied_state.push_range(header.op, state_bytes as usize);
             if header.op > state.get_apply_feed().get_sent_op() {
                 let bytes = estimator.count_interval_bytes(header.kind, body);
-                self.checkpoint_schedule.record_entry(bytes);
+                self.checkpoint_schedule.record_entry(bytes, false);
             }
         }
         if entries.iter().any(|entry| entry.get_header().kind == EntryKind::Request) {
@@ -414,6 +417,10 @@ pub(in crate::replica) enum AdmittedItem {
     Held(ReplicaId, ForwardedHold),
     /// The entry point gets the rejection at once.
     Rejected(ReplicaId, ForwardedRejection),
+}
+
+fn is_light_body(context: &StepContext, body: &Body) -> bool {
+    body.get_bytes().len() <= get_max_light_cost(context.config)
 }
 
 /// Returns the entry for an invalid `request`, which holds only its checksum. The session then stays in
@@ -524,6 +531,7 @@ impl Admission {
         let Admission {
             sessions,
             queue,
+            held,
             batch_timer,
             timer_schedule,
             checkpoint_schedule,
@@ -553,6 +561,11 @@ impl Admission {
                 digest_schedule.get_checkpoint_op(),
                 checkpoint_schedule,
             );
+        if held.has_paced_request
+            && (is_checkpoint_due || state.can_admit_entry(context, checkpoint_schedule, false))
+        {
+            held.requeue_items(queue);
+        }
         if (queue.is_empty() || !batch_timer.poll_due(context, actions))
             && sessions.idle_ids.is_empty()
             && due_tick.is_none()
@@ -602,12 +615,12 @@ impl Admission {
         op: OpNumber,
     ) -> Option<EntryContent> {
         let has_capacity = op == state.get_apply_feed().get_processed_op(context) + 1
-            && state.can_admit_entry(context, &self.checkpoint_schedule);
+            && state.can_admit_entry(context, &self.checkpoint_schedule, true);
         let content = match has_capacity.then(|| round.due_timer_entry.take())? {
             Some(entry) => self.timer_schedule.create_entry(entry, op, context.get_now()),
             None => EntryContent::new(EntryKind::TimeMark, Body::new(Vec::new())),
         };
-        Some(self.finish_entry(state, content, op))
+        Some(self.finish_entry(context, state, content, op))
     }
 
     /// Sets the limits of `round` for [`Self::poll_item`]. Its entries have at least `min_timestamp`.
@@ -664,7 +677,7 @@ impl Admission {
             && responses.len() < context.config.max_pipeline_ops
             && pipeline.get_bytes() + batch_bytes < round.max_pipeline_bytes
             && batch_bytes < context.get_admissible_bytes()
-            && state.can_admit_entry(context, checkpoint_schedule)
+            && state.can_admit_entry(context, checkpoint_schedule, true)
             && (queue.front().and_then(|(_, item)| item.find_body()))
                 .is_none_or(|request| peer_validation.find_verdict(request).is_some())
         {
@@ -678,6 +691,11 @@ impl Admission {
                 let verdict = if held.is_prefetching(&item) {
                     Verdict::AwaitsPrefetch
                 } else if held.blocks_item(&item) {
+                    Verdict::Blocked
+                } else if item.find_body().is_some_and(|body| !is_light_body(context, body))
+                    && !state.can_admit_entry(context, checkpoint_schedule, false)
+                {
+                    held.has_paced_request = true;
                     Verdict::Blocked
                 } else if let Some(body) = item.find_next_body(sessions) {
                     validation.evaluate_body(rules.validator, selector, body)
@@ -722,7 +740,7 @@ impl Admission {
             } else {
                 break;
             };
-            let content = content.map(|content| self.finish_entry(state, content, op));
+            let content = content.map(|content| self.finish_entry(context, state, content, op));
             return Some(AdmittedItem::Accepted { content, waiter });
         }
         None
@@ -731,6 +749,7 @@ impl Admission {
     /// Replaces `content` with a refusal if the peers or the memory limits require that, and counts it.
     fn finish_entry(
         &mut self,
+        context: &StepContext,
         state: &StateManager,
         mut content: EntryContent,
         op: OpNumber,
@@ -750,7 +769,8 @@ impl Admission {
             content = refuse_for_memory(content, policy);
         }
         let (estimator, body) = (state.get_memory_limits().estimator, content.body.get_bytes());
-        self.checkpoint_schedule.record_entry(estimator.count_interval_bytes(content.kind, body));
+        let bytes = estimator.count_interval_bytes(content.kind, body);
+        self.checkpoint_schedule.record_entry(bytes, is_light_body(context, &content.body));
         content
     }
 

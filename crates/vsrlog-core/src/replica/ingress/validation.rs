@@ -37,7 +37,7 @@ pub(super) enum Verdict {
     NeedsRead,
     /// A job is loading the stored data of it or of an earlier request of its session, or no further job may start.
     AwaitsPrefetch,
-    /// It must stay behind a held item.
+    /// It must stay behind a held item, or waits for a late checkpoint.
     Blocked,
 }
 

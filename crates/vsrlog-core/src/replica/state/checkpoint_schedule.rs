@@ -6,7 +6,8 @@
 //!
 //! The entry is *overdue* while the interval is used up and the previous checkpoint is not finished.
 //! The primary then spreads the remaining admissions over the time that this checkpoint still needs, so that the load
-//! adapts to the checkpoints without a gap in replies. At `max_checkpoint_overrun_bytes` the entry is appended once the log has the previous digest: the primary's executor
+//! adapts to the checkpoints without a gap in replies. Light requests pass the others, up to half of what is released.
+//! At `max_checkpoint_overrun_bytes` the entry is appended once the log has the previous digest: the primary's executor
 //! waits at it, and a peer that has finished takes over. `journal/bounded-memory.md` has the figures.
 //!
 //! A backup stops applying at the entry until its own previous checkpoint is finished, and its clients wait meanwhile. So
@@ -94,6 +95,8 @@ pub(in crate::replica) struct CheckpointSchedule {
     last_checkpoint_op: OpNumber,
     /// The size of the entries after the last `Checkpoint` entry of the log.
     uncaptured_bytes: usize,
+    /// The size of the light entries since the entry became overdue.
+    light_overrun_bytes: usize,
     /// It exists while the entry is overdue.
     overrun: Option<Overrun>,
     /// Whether a checkpoint is due before the end of its interval, or is such a one and not finished.
@@ -107,8 +110,11 @@ pub(in crate::replica) struct CheckpointSchedule {
 }
 
 impl CheckpointSchedule {
-    pub(in crate::replica) fn record_entry(&mut self, encoded_size: usize) {
+    pub(in crate::replica) fn record_entry(&mut self, encoded_size: usize, is_light: bool) {
         self.uncaptured_bytes += encoded_size;
+        if is_light && self.overrun.is_some() {
+            self.light_overrun_bytes += encoded_size;
+        }
     }
 
     pub(in crate::replica) fn record_checkpoint(&mut self, op: OpNumber) {
@@ -143,11 +149,12 @@ impl StateManager {
         (interval_bytes, overrun_bytes.min(max_bytes - interval_bytes))
     }
 
-    /// Returns whether one more entry may be appended now. A refusal for lack of space never waits.
+    /// Returns whether one more entry, which may be light, may be appended now. A refusal for lack of space never waits.
     pub(in crate::replica) fn can_admit_entry(
         &self,
         context: &StepContext,
         schedule: &CheckpointSchedule,
+        is_light: bool,
     ) -> bool {
         if schedule.is_paused {
             return false;
@@ -158,7 +165,12 @@ impl StateManager {
         };
         let share = UNDELAYED_OVERRUN_SHARE
             + schedule.overrun.map_or(0.0, |overrun| 1.0 - overrun.withheld_share);
-        (overrun_bytes as f64) < share.min(1.0) * max_overrun_bytes as f64
+        let released_bytes = (share.min(1.0) * max_overrun_bytes as f64).ceil() as usize;
+        overrun_bytes < released_bytes
+            || is_light
+                && schedule.overrun.is_some()
+                && overrun_bytes < max_overrun_bytes
+                && 2 * schedule.light_overrun_bytes < released_bytes
             || self.disk_space.find_space_refusal() == Some(RejectionReason::DiskFull)
     }
 

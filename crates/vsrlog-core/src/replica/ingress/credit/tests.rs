@@ -47,6 +47,12 @@ impl Fixture {
         }
     }
 
+    /// Completes `size` bytes that arrived `latency_ms` ago.
+    fn complete_bytes(&mut self, size: usize, latency_ms: u64) {
+        let arrival_time = Instant(self.now.0 - 1_000_000 * latency_ms);
+        self.issuer.record_completion(self.now, size, self.issuer.create_arrival(arrival_time));
+    }
+
     /// Returns the connections that get a grant after `delay_ms`.
     fn issue_after(&mut self, delay_ms: u64) -> Vec<u64> {
         self.now = self.now + Duration::from_millis(delay_ms);
@@ -69,11 +75,8 @@ fn grants_keep_their_order_and_grow_with_the_completed_bytes() {
     fixture.load.pending_bytes = 4 * BATCH_BYTES;
     assert_eq!(fixture.issue_after(10), []);
 
-    fixture.issuer.record_completion(
-        fixture.now,
-        std::mem::take(&mut fixture.load.pending_bytes),
-        None,
-    );
+    fixture.complete_bytes(4 * BATCH_BYTES, 0);
+    fixture.load.pending_bytes = 0;
     assert!(fixture.issue_after(0).into_iter().eq(4..12));
 }
 
@@ -84,7 +87,7 @@ fn requests_without_credit_leave_half_of_the_throughput_to_the_grants() {
     fixture.request_batches(0..40);
     let mut grant_count = 0;
     for _ in 0..20 {
-        fixture.issuer.record_completion(fixture.now, BATCH_BYTES, None);
+        fixture.complete_bytes(BATCH_BYTES, 0);
         grant_count += fixture.issue_after(10).len();
     }
     assert_eq!(grant_count, 10);
@@ -140,7 +143,7 @@ fn congestion_revokes_the_windows_and_is_a_backlog_only_during_progress() {
     }
     fixture.issue_after(5_000);
     assert!(!fixture.issuer.is_backlogged(fixture.now));
-    fixture.issuer.record_completion(fixture.now, 1, None);
+    fixture.complete_bytes(1, 0);
     fixture.issue_after(1_000);
     assert!(fixture.issuer.is_backlogged(fixture.now));
 }
@@ -163,22 +166,36 @@ fn small_request_and_second_certificate_pass_the_waiters_of_a_bulk_load() {
     fixture.request_credit([40, 41], 16 << 10, 30_000);
     assert_eq!(fixture.issue_after(1), [40, 41]);
 
-    fixture.issuer.record_completion(fixture.now, 2 * BATCH_BYTES, None);
+    fixture.complete_bytes(2 * BATCH_BYTES, 0);
     assert_eq!(fixture.issue_after(0), [4, 10_000]);
 }
 
 #[test]
-fn short_timeouts_limit_the_grants_and_late_calls_are_refused() {
+fn short_timeouts_limit_the_grants_after_a_late_request_and_late_calls_are_refused() {
     let mut fixture = Fixture::new();
-    fixture.issuer.record_completion(fixture.now, 6 * BATCH_BYTES, None);
+    fixture.issue_after(100);
+    fixture.request_credit([101], 200, 90);
+    assert_eq!(fixture.issue_after(0), [101]);
+    fixture.issuer.record_arrival(fixture.now, ConnectionId(101), 200);
+    fixture.complete_bytes(200, 0);
+
+    // One batch completes in a quarter of the timeout.
+    fixture.complete_bytes(4 * BATCH_BYTES, 91);
     fixture.request_credit(0..10, BATCH_BYTES, 90);
     assert_eq!(fixture.issue_after(0), [0, 1]);
     assert_eq!(fixture.issue_after(70), []);
 
-    fixture.issuer.record_completion(fixture.now, 6 * BATCH_BYTES, None);
+    fixture.complete_bytes(6 * BATCH_BYTES, 70);
     fixture.request_credit([10], BATCH_BYTES, 90);
     assert_eq!(fixture.issue_after(0), [10]);
     assert!(fixture.refused_connections.into_iter().eq(2..10));
+}
+
+#[test]
+fn short_timeouts_do_not_limit_an_idle_entry_point() {
+    let mut fixture = Fixture::new();
+    fixture.request_credit(0..24, 40_000, 90);
+    assert!(fixture.issue_after(0).into_iter().eq(0..24));
 }
 
 #[test]
@@ -186,7 +203,7 @@ fn small_requests_need_grants_only_while_they_are_a_backlog() {
     let mut fixture = Fixture::new();
     fixture.load = Load { pending_bytes: 1 << 20, small_bytes: 1 << 20, ..Load::default() };
     for _ in 0..3 {
-        fixture.issuer.record_completion(fixture.now, 10_000, None);
+        fixture.complete_bytes(10_000, 0);
         fixture.issue_after(60);
     }
     fixture.issuer.record_arrival(fixture.now, ConnectionId(0), 200);
