@@ -47,6 +47,11 @@ pub trait ChunkStore: Send + Sync {
     /// chunk can be read on return.
     fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError>;
 
+    /// Does the same, and may take `bytes` instead of copying them.
+    fn write_buffer(&self, id: ChunkId, bytes: &mut Vec<u8>) -> Result<(), CheckpointError> {
+        self.write_chunk(id, bytes)
+    }
+
     /// Keeps `bytes`, whose name is `id`, in memory until that chunk is freed, if the store can
     /// [repair](super::MirroredChunkStore) the chunk from there. Does no I/O.
     fn pin_chunk(&self, id: ChunkId, bytes: Bytes) {

@@ -12,7 +12,9 @@ use vsrlog_format::chunk::SEGMENT_MARKER;
 use vsrlog_format::history_summary::Lineage;
 
 use crate::checkpoint::ChunkId;
-use crate::checkpoint::block::{BLOCK_SIZE, count_chunk_blocks, decode_block, encode_block};
+use crate::checkpoint::block::{
+    BLOCK_SIZE, PAYLOAD_SIZE, compute_block_checksum, count_chunk_blocks, decode_block,
+};
 
 /// The name of a segment of the history.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -86,9 +88,13 @@ impl SegmentId {
 
     /// Returns the blocks of that object at `indexes`.
     pub(super) fn encode_blocks(self, content: &[u8], indexes: Range<usize>) -> Vec<u8> {
-        let (id, mut bytes) = (self.to_chunk_id(), vec![0; indexes.len() * BLOCK_SIZE]);
-        for (index, block) in indexes.zip(bytes.as_chunks_mut().0) {
-            encode_block(id, content, index, block);
+        let (id, mut bytes) = (self.to_chunk_id(), Vec::with_capacity(indexes.len() * BLOCK_SIZE));
+        for index in indexes {
+            bytes.extend(compute_block_checksum(id, content, index));
+            bytes.extend_from_slice(
+                &content[index * PAYLOAD_SIZE..content.len().min((index + 1) * PAYLOAD_SIZE)],
+            );
+            bytes.resize(bytes.len().next_multiple_of(BLOCK_SIZE), 0);
         }
         bytes
     }

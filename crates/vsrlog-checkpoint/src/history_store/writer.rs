@@ -192,7 +192,7 @@ impl HistoryWriter {
         let segment = SegmentId { number: self.root.count_segments(), ..SegmentId::default() };
         let (offset, size) = (self.content.len() as u32, bytes.len() as u32);
         // Further doublings would leave the allocator with four times the size of a segment.
-        if self.content.len() >= MAX_CHUNK_SIZE {
+        if self.content.len() >= MAX_CHUNK_SIZE || !self.new_segments.is_empty() {
             let capacity = HistoryLimits::default().segment_bytes + MAX_CHUNK_SIZE;
             self.content.reserve_exact(capacity.saturating_sub(self.content.len()));
         }
@@ -214,7 +214,7 @@ impl HistoryWriter {
 
     fn store_segment(&mut self) -> Result<(), CheckpointError> {
         let segment = SegmentId::compute(self.root.last_segment, &self.content);
-        self.previous.store.write_chunk(segment.to_chunk_id(), &self.content)?;
+        self.previous.store.write_buffer(segment.to_chunk_id(), &mut self.content)?;
         self.new_segments.push(Item {
             first_key: u128::from(segment.number) << 64 | u128::from(self.root.end_offset),
             key_span: 0,
