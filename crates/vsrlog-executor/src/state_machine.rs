@@ -422,6 +422,14 @@ pub trait StateMachine {
     /// Work on which the reply does not depend can be left until here.
     fn finish_request(&mut self) {}
 
+    /// Receives up to 64 consecutive committed `requests` before the first of them is applied, so that their cache misses
+    /// or their reads can overlap. Each is still applied and answered by itself, so no reply waits for a later request.
+    ///
+    /// This call may change only caches: the batches differ between replicas, and may contain requests that are refused.
+    fn prepare_batch(&mut self, requests: &[&[u8]]) {
+        let _ = requests;
+    }
+
     /// Does or starts the work for `request` that does not depend on the requests before it, such as
     /// decoding and lookups of immutable data. [`StateMachine::apply_prepared`] receives the result.
     ///

@@ -158,6 +158,11 @@ pub trait Wrapper {
         self.get_inner_mut().finish_request()
     }
 
+    /// Forwards [`StateMachine::prepare_batch`].
+    fn prepare_batch(&mut self, requests: &[&[u8]]) {
+        self.get_inner_mut().prepare_batch(requests)
+    }
+
     /// Forwards [`StateMachine::prepare`].
     fn prepare(&mut self, request: &Bytes) -> Option<Prepared> {
         self.get_inner_mut().prepare(request)
@@ -308,6 +313,10 @@ impl<W: Wrapper> StateMachine for Wrapped<W> {
 
     fn finish_request(&mut self) {
         self.0.finish_request()
+    }
+
+    fn prepare_batch(&mut self, requests: &[&[u8]]) {
+        self.0.prepare_batch(requests)
     }
 
     fn prepare(&mut self, request: &Bytes) -> Option<Prepared> {

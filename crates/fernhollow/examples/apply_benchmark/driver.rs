@@ -109,6 +109,7 @@ impl LedgerDriver {
         let request = &vsrlog::Bytes::copy_from_slice(request);
         let start = Instant::now();
         let prepared = self.ledger.prepare(request);
+        self.ledger.prepare_batch(&[request]);
         let preview_time = start.elapsed();
         let mut reply_delay = preview_time;
         if request.len() >= self.preview_bytes {

@@ -153,6 +153,7 @@ impl TestLedger {
             None => (request.clone(), self.ledger.prepare(&request)),
         };
         let request = &request[..];
+        self.ledger.prepare_batch(&[request; 2]);
         let context = self.create_context();
         retry_until_available(|| self.ledger.prefetch_request(&context, request, &self.checkpoint));
         let reply = vsrlog::testing::apply_request(&mut self.ledger, &context, request, prepared);

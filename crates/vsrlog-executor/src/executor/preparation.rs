@@ -54,6 +54,13 @@ impl<S: StateMachine> Executor<S> {
             .sessions
             .prefetch_sessions(entries.iter().map(|entry| entry.get_header().session));
         entries.iter().for_each(|entry| self.prepare_entry(entry, false));
+        let (mut requests, mut request_count) = ([&[][..]; PREPARATION_GROUP_SIZE], 0);
+        for entry in entries.iter().filter(|entry| entry.get_header().kind == EntryKind::Request) {
+            (requests[request_count], request_count) = (entry.get_body(), request_count + 1);
+        }
+        if request_count > 0 {
+            self.state_machine.prepare_batch(&requests[..request_count]);
+        }
     }
 
     /// Prepares the request of `entry`, unless that has been done. One that `awaits_commit` is validated
@@ -172,6 +179,7 @@ mod tests {
     #[derive(Default)]
     struct VersionedMachine {
         preparation_count: usize,
+        batches: Vec<Vec<u8>>,
     }
 
     impl StateMachine for VersionedMachine {
@@ -202,6 +210,10 @@ mod tests {
             })
         }
 
+        fn prepare_batch(&mut self, requests: &[&[u8]]) {
+            self.batches.push(requests.concat());
+        }
+
         fn prepare(&mut self, request: &Bytes) -> Option<Prepared> {
             self.preparation_count += 1;
             Some(Box::new(request[0]))
@@ -217,6 +229,18 @@ mod tests {
         let parent = LogHead { op: OpNumber(op - 1), ..LogHead::default() };
         let content = EntryContent::new(EntryKind::Request, Body::new(vec![request]));
         Entry::new(&parent, parent.epoch, parent.view, parent.timestamp, content)
+    }
+
+    #[test]
+    fn batch_has_the_requests_of_a_group_in_order() {
+        let (mut executor, parent) = (create_executor(), LogHead::default());
+        let content = EntryContent::new_time_step(parent.timestamp);
+        let time_step = Entry::new(&parent, parent.epoch, parent.view, parent.timestamp, content);
+
+        executor.prepare_group(std::slice::from_ref(&time_step));
+        executor.prepare_group(&[time_step, create_entry(2, 20), create_entry(3, 30)]);
+
+        assert_eq!(executor.state_machine.batches, [[20, 30]]);
     }
 
     #[test]

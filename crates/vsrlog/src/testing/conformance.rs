@@ -239,6 +239,8 @@ impl<S: StateMachine> Run<S> {
                     next_step.and_then(|step| self.state_machine.prepare(&step.request));
                 if self.rng.bool() {
                     self.state_machine.prepare(&other.request);
+                    let requests = script[index..].iter().take(3).map(|step| &step.request[..]);
+                    self.state_machine.prepare_batch(&Vec::from_iter(requests));
                 }
             }
             let (deadline, expected) = (self.state_machine.find_next_deadline(), step.deadline);
