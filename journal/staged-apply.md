@@ -16,7 +16,7 @@ that followed the reply, and no later decision depended on it. A backlog also lo
 | Question | Chosen | Not chosen |
 |---|---|---|
 | How does a reader know that it must wait? | `ApplyStage` moves the state to its worker, and every accessor takes it back and runs the remaining updates. Only the totals are shared, as relaxed atomics. | A prototype wrote through raw pointers, and each caller had to remember a barrier. It also covered only plain, valid batches below a sum of 2^64. |
-| What does `StateMachine` need? | Nothing. `prepare` already shows that requests wait, and `finish_request` is where work is queued. Any application can use `ApplyStage`. | A method that applies a slice of requests would hold back the first reply until the last, and would be a 33rd method. |
+| What does `StateMachine` need? | `prepare` shows that requests wait, and `finish_request` is where work is queued. Any application can use `ApplyStage`. The optional `prepare_batch` shows the next 64 requests at once, which replaced the ledger's own queue of small batches. | A method that applies a slice of requests would hold back the first reply until the last, and each application would have to respect the sessions and timers between them. |
 | When do the stages run? | While a prepared request waits, with at least six cores. Otherwise the apply thread does their work, as before. | With four cores, they would share one with the checkpoint. |
 | A result that depends on an unlimited account | A balancing transfer, a frozen account and a repeated id complete the stage first. | Moving such accounts to the apply thread needs a table of owners. |
 
