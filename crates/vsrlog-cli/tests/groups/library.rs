@@ -204,6 +204,16 @@ fn catalog_and_groups_follow_a_deployment_from_one_node_to_three_zones() {
 }
 
 #[test]
+fn catalog_shrinks_if_no_node_can_replace_its_dead_replicas() {
+    let mut deployment =
+        TestDeployment::start(&[0; 5], |config| config.catalog.replacement_timeout_s = 5);
+    deployment.nodes.retain(|&id, _| id >= 2);
+    deployment.wait_for_catalog(&[2, 3, 4]);
+    deployment.nodes.remove(&2);
+    deployment.create_group("after", 1).unwrap();
+}
+
+#[test]
 fn node_that_cannot_start_a_replica_is_avoided() {
     let mut deployment = TestDeployment::start(&[0, 1, 2], |_| {});
     deployment.nodes.remove(&0).unwrap().shutdown().unwrap();

@@ -47,7 +47,12 @@ impl Handover {
         let Some(deadline) = self.shutdown_deadline else { return false };
         let is_needed = match context.consensus.get_phase() {
             Phase::Primary(_) => self.find_offer(context).is_some(),
-            _ => self.has_led_during_shutdown && !context.is_view_start_committed(),
+            // No view can start if the others have stopped too, or are about to.
+            _ => {
+                self.has_led_during_shutdown
+                    && !context.is_view_start_committed()
+                    && context.peers.iter_heard().any(|(_, heartbeat)| heartbeat.can_lead)
+            }
         };
         !is_needed || context.get_now() >= deadline
     }
