@@ -17,7 +17,7 @@ again. The catalog also had no backup, never grew, and refused two zones, so a d
 | Two zones? | An odd number of replicas is rounded up. Two and two tolerate one failure, and two and one tolerate none. | Keeping each group in one zone, where a reply would not mean two zones. |
 | How does a backup or a cluster become a group? | One node gets the directory of a sole voter, and a move adds the others. The group is closed until then. | Writing every member's directory needs a way to reach the other machines, which the protocol already is. |
 | Whom does one of at most two voters await after a restart? | Only the voters of the later of its own epoch and its record's. | Every member of the record, as before. A move's target may be empty and its source gone. The record is on the same disk, so it was no protection against a rollback of that disk. |
-| When is a move given up? | When the primary has had no link to a target for 10 s. The record keeps the failed targets, and those are tried last, the oldest failure first. | A deadline for the whole move, because a copy may take hours. |
+| When is a move given up? | When the primary has had no link to a target for 10 s. For five minutes, repairs try that target last and balancing omits it. | A deadline for the whole move, because a copy may take hours. |
 
 A catalog that grew from one replica has the limit of any former sole voter: if its first node returns with a disk from before the growth, and is cut off from the others for 2 s, it serves an old catalog to itself. No deletion follows from that.
 
@@ -38,4 +38,13 @@ The first primary is now the preferred one, which also saves a handover. Shorten
 ## What was wrong at first
 
 - The catalog grew onto the only spare node just before another was known to be dead, and then kept five members with a dead one. It now shrinks to three if no node can replace a dead or draining member.
+- A successful repair forgot the failed target, so balancing moved the replica there again at once, and gave up every 16 s for ever. The model showed no error in that, and real nodes behind a packet filter did.
+- When all nodes were stopped together, a former primary waited eight suspicion timeouts, or 24 s, for a successor that had stopped too. It now waits only while a replica that it hears can lead.
 - The model of a group let a restarted replica vote at once, so the simulation could not find the hang of small groups. It now has the wait of a sole voter, and stores an epoch in each directory.
+
+## Checks
+
+| Run | Result |
+|---|---|
+| Planted bugs (`planted-bugs/catalog-*`) | 18 of 18 are caught. A former one, which moved a group to a node with an unconfirmed tombstone, is harmless now that the epoch decides, and was deleted. |
+| The reproduction `groups-4` for 120 s: five nodes, six groups of one to three replicas, and 66 kills during about 110 moves | All 1,761 confirmed records were present once and in order, and no move or directory was left over. |

@@ -178,8 +178,7 @@ impl Catalog {
                 self.update_group(group_id, |group, _| match &mut group.state {
                     GroupState::Moving(current_move) if current_move.id == move_id => {
                         current_move.is_cancelled = true;
-                        group.failed_targets.retain(|&node| Some(node) != failed_target);
-                        group.failed_targets.extend(failed_target);
+                        group.failed_targets.extend(failed_target.map(|node| (node, time)));
                         Ok(())
                     }
                     _ => Err(CatalogError::Outdated),
@@ -516,7 +515,6 @@ impl Catalog {
             let mut members = group.route.members.clone();
             if is_moved {
                 members = group.iter_next_members().cloned().collect();
-                group.failed_targets.clear();
             }
             set_members(group, members, epoch, generation);
             Ok(())
@@ -528,7 +526,10 @@ impl Catalog {
 fn set_members(group: &mut GroupRecord, members: Vec<RouteMember>, epoch: Epoch, generation: u64) {
     let nodes: Vec<_> = group.iter_members().map(|member| member.node).collect();
     group.tombstones.extend(nodes.into_iter().map(|node| (node, generation)));
-    members.iter().for_each(|member| _ = group.tombstones.remove(&member.node));
+    for member in &members {
+        group.tombstones.remove(&member.node);
+        group.failed_targets.remove(&member.node);
+    }
     (group.route.members, group.state, group.epoch) = (members, GroupState::Active, Some(epoch));
     group.preferred_primary = group.get_next_primary();
 }

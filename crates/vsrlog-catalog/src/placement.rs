@@ -14,6 +14,9 @@ use crate::catalog::Catalog;
 use crate::error::NodeShortage;
 use crate::records::{GroupRecord, GroupSpecification, NodeState, SILENCE_TIMEOUT};
 
+/// Balancing does not move a group to a target that has failed within this time.
+const TARGET_BACKOFF: Duration = Duration::from_secs(300);
+
 /// Returns the id that a replica of the catalog has on `node`, so that a client needs only the addresses of the nodes.
 pub fn derive_replica_id(node: NodeId) -> ReplicaId {
     ReplicaId((node.to_index() % MAX_REPLICA_COUNT) as u8)
@@ -100,6 +103,15 @@ impl Catalog {
 
     pub(crate) fn is_running(&self, node: NodeId) -> bool {
         self.nodes[&node].report.is_some() && self.measure_silence(node) <= SILENCE_TIMEOUT
+    }
+
+    /// Returns the time at which `node` has failed as a target of `group`, if only a repair should try it again yet.
+    pub(crate) fn find_recent_failure(
+        &self,
+        group: &GroupRecord,
+        node: NodeId,
+    ) -> Option<Duration> {
+        group.failed_targets.get(&node).copied().filter(|&time| self.time < time + TARGET_BACKOFF)
     }
 
     pub(crate) fn has_running_majority(&self, group: &GroupRecord) -> bool {
@@ -233,15 +245,14 @@ impl<'a> Placement<'a> {
         group: &GroupRecord,
         nodes: impl Iterator<Item = &'b (usize, NodeId)>,
         predicate: impl Fn(NodeId) -> bool,
-    ) -> Option<((Option<usize>, usize), NodeId)> {
+    ) -> Option<((Option<Duration>, usize), NodeId)> {
         let usable_nodes = nodes.filter(|&&(_, node)| {
             !group.involves_node(node)
                 && self.find_obstacle(node, &group.state_machine).is_none()
                 && predicate(node)
         });
         let candidates = usable_nodes.map(|&(replica_count, node)| {
-            let failure_index = group.failed_targets.iter().position(|&other| other == node);
-            ((failure_index, replica_count), node)
+            ((self.catalog.find_recent_failure(group, node), replica_count), node)
         });
         candidates.take(group.failed_targets.len() + 1).min()
     }

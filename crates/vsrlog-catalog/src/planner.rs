@@ -154,7 +154,7 @@ impl Planner<'_> {
                     let load = self.traffic.get_replica_load(group, source.node);
                     let has_room = |node| {
                         self.traffic.has_room(node, node, load)
-                            && !group.failed_targets.contains(&node)
+                            && catalog.find_recent_failure(group, node).is_none()
                     };
                     let target =
                         (self.placement.select_target(group, source, usize::MAX, has_room))

@@ -57,6 +57,8 @@ impl Catalog {
         self.group_ids.clear();
         for mut group in groups.into_iter().rev() {
             group.tombstones.retain(|node, _| self.nodes.contains_key(node));
+            // Its times are those of the lost catalog.
+            group.failed_targets.clear();
             // The lost catalog may have opened it.
             if group.is_forming() {
                 (group.state, group.epoch) = (GroupState::Active, Some(Epoch(0)));

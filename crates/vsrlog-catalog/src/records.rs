@@ -142,8 +142,8 @@ pub struct GroupRecord {
     pub preferred_primary: NodeId,
     /// The nodes that must delete their directory of this group, each with the generation of that decision.
     pub tombstones: BTreeMap<NodeId, u64>,
-    /// The targets that the primary could not reach since the last successful move, the most recent last.
-    pub failed_targets: Vec<NodeId>,
+    /// The targets of cancelled moves that the primary could not reach or that failed, with the catalog's running time then.
+    pub failed_targets: BTreeMap<NodeId, Duration>,
 }
 
 impl GroupRecord {
@@ -157,7 +157,7 @@ impl GroupRecord {
             replica_count: specification.replica_count,
             state: GroupState::Active,
             tombstones: BTreeMap::new(),
-            failed_targets: Vec::new(),
+            failed_targets: BTreeMap::new(),
         }
     }
 

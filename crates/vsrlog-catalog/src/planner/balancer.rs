@@ -85,8 +85,9 @@ impl Planner<'_> {
         let targets = self.traffic.list_nodes();
         select_best(replicas.iter().filter_map(|&(group, source)| {
             let load = self.traffic.get_replica_load(group, node);
-            let mut targets =
-                targets.iter().filter(|target| !group.failed_targets.contains(target));
+            let mut targets = targets
+                .iter()
+                .filter(|&&target| self.catalog.find_recent_failure(group, target).is_none());
             targets.find_map(|&target| {
                 let gain = self.traffic.compute_gain(node, target, load)?;
                 let target = self
@@ -107,7 +108,10 @@ impl Planner<'_> {
         for ((replica_count, node), replicas) in node_replicas.into_iter().rev() {
             for (group, source) in replicas {
                 let load = self.traffic.get_replica_load(group, node);
-                let is_harmless = |target| self.traffic.is_harmless(node, target, load);
+                let is_harmless = |target| {
+                    self.traffic.is_harmless(node, target, load)
+                        && self.catalog.find_recent_failure(group, target).is_none()
+                };
                 if groups.contains_key(&group.route.group_id)
                     && let Some(target) =
                         self.placement.select_target(group, source, replica_count - 1, is_harmless)

@@ -87,13 +87,15 @@ fn repair_avoids_a_target_that_reaches_only_the_catalog() {
     let mut world = World::start_with_groups(6, &[0, 1, 2], 1);
     world.start_nodes(&[0, 0, 0]);
     world.run_until_converged();
-    let source = world.list_voter_nodes("group-0").into_iter();
-    let source = source.min_by_key(|node| world.nodes[node.to_index()].location.zone).unwrap();
-    let mut targets: Vec<_> = [0, 3, 4, 5].into_iter().filter(|&id| id != source.0).collect();
-    let reachable_target = NodeId(targets.pop().unwrap());
-    targets.iter().for_each(|&id| world.nodes[usize::from(id)].is_partitioned = true);
-    world.drain_node(source);
-    world.run_for(Duration::from_secs(40));
-    assert!(world.list_voter_nodes("group-0").contains(&reachable_target));
-    assert!((1..=targets.len()).contains(&world.cancellation_count));
+    assert!(world.list_voter_nodes("group-0").contains(&NodeId(3)));
+    // Node 0 has the catalog, so it is the last choice.
+    [4, 5].into_iter().for_each(|index| world.nodes[index].is_partitioned = true);
+    world.drain_node(NodeId(3));
+    world.run_for(Duration::from_secs(120));
+    assert!(world.list_voter_nodes("group-0").contains(&NodeId(0)));
+    assert_eq!(world.cancellation_count, 2);
+
+    world.nodes[4].is_partitioned = false;
+    world.run_for(Duration::from_secs(300));
+    assert!(world.list_voter_nodes("group-0").contains(&NodeId(4)));
 }
