@@ -135,6 +135,12 @@ impl Replica {
         self.state.set_checkpoint_remaining_time(remaining_time);
     }
 
+    /// Records whether the machine's host withholds much of the processor time that this replica needs. Clients then
+    /// leave it, and as a primary it hands over.
+    pub fn set_starved(&mut self, is_starved: bool) {
+        self.liveness.set_starved(is_starved);
+    }
+
     /// Returns the linked members that are expected to write the checkpoint that this replica captures now.
     pub fn find_checkpointing_peers(&self) -> ReplicaSet {
         create_context!(self).find_checkpointing_peers()

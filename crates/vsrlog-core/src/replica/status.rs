@@ -83,7 +83,8 @@ pub struct ReplicaStatus {
     /// The round trips of those links.
     #[serde(default)]
     pub links: Vec<LinkStatus>,
-    /// Whether its link or its process delays messages far more than those of its peers. Clients then avoid it.
+    /// Whether its link or its process delays messages far more than those of its peers, or the machine's host withholds
+    /// its cores. Clients then avoid it.
     #[serde(default)]
     pub is_degraded: bool,
     /// The number of `RequestRange` messages that it has sent since it started.

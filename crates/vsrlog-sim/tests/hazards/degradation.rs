@@ -6,7 +6,9 @@ use vsrlog_core::TraceEvent;
 use vsrlog_format::message::ViewChangeReason;
 use vsrlog_format::quorum::MAX_REPLICA_COUNT;
 use vsrlog_format::types::ReplicaId;
-use vsrlog_sim::{A, C, ClientId, ClientLocation, Cluster, ClusterOptions, E, F};
+use vsrlog_sim::{
+    A, Bottleneck, C, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions, E, F,
+};
 
 use crate::script::*;
 
@@ -152,4 +154,49 @@ fn delay_that_follows_the_primary_causes_ever_fewer_handovers() {
     }
 
     assert_eq!(cluster.count_started_views(), 3);
+}
+
+#[test]
+fn starved_primary_yields_within_three_seconds_although_its_links_are_saturated() {
+    let (mut cluster, client) = start_in_zones();
+    cluster.set_bandwidth(Bottleneck::Egress(A.into()), Some(2 << 20));
+    let options = CallOptions { request_size: 2_000, ..Default::default() };
+    (0..2_000).for_each(|_| _ = cluster.submit_request_with(client, options));
+    cluster.run_for(Duration::from_millis(500));
+
+    cluster.set_starved(A, true);
+    let has_yielded = cluster.run_until(Duration::from_secs(3), |it| it.count_started_views() == 2);
+
+    assert!(has_yielded && cluster.iter_pending_calls(client).len() > 0);
+    let primary = cluster.find_primary().unwrap();
+    assert_eq!(cluster.get_status(primary).view_reason, ViewChangeReason::PrimaryDegraded);
+}
+
+#[test]
+fn clients_leave_a_starved_backup_and_return_afterwards() {
+    let (mut cluster, client) = start_in_zones();
+
+    cluster.set_starved(C, true);
+    run_load(&mut cluster, client, Duration::from_millis(1_300));
+    assert_ne!(cluster.get_client(client).get_entry_point(), C);
+
+    cluster.set_starved(C, false);
+    run_load(&mut cluster, client, Duration::from_secs(8));
+    assert_eq!(cluster.get_client(client).get_entry_point(), C);
+}
+
+#[test]
+fn short_or_common_starvation_keeps_the_entry_point_and_the_primary() {
+    let (mut cluster, client) = start_in_zones();
+
+    for replicas in [&[A, C][..], &ALL] {
+        replicas.iter().for_each(|&replica| cluster.set_starved(replica, true));
+        let duration_ms = if replicas == ALL { 5_000 } else { 500 };
+        run_load(&mut cluster, client, Duration::from_millis(duration_ms));
+        assert_eq!(cluster.get_client(client).get_entry_point(), C);
+        replicas.iter().for_each(|&replica| cluster.set_starved(replica, false));
+        run_load(&mut cluster, client, Duration::from_secs(2));
+    }
+
+    assert_eq!(cluster.count_started_views(), 1);
 }

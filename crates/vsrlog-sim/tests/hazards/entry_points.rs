@@ -178,6 +178,22 @@ fn idle_periods_suspend_no_entry_point_and_loss_suspends_each_rarely() {
 }
 
 #[test]
+fn client_leaves_a_slow_entry_point_within_the_budget_while_a_restarted_zone_catches_up() {
+    let (mut cluster, client) = start_at(C);
+    [E, F].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    run_load(&mut cluster, client, 2 * FAILOVER_BUDGET);
+    [E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    cluster.wait_for_convergence();
+    [E, F].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Apply));
+    run_load(&mut cluster, client, 2 * FAILOVER_BUDGET);
+
+    cluster.stall_stage(C, Stage::Apply);
+    let max_latency = run_load(&mut cluster, client, 2 * FAILOVER_BUDGET);
+
+    assert!(max_latency <= FAILOVER_BUDGET, "{max_latency:?}");
+}
+
+#[test]
 fn client_of_a_silent_primary_is_served_within_the_budget() {
     let (mut cluster, client) = start_at(A);
     cluster.pause_replica(A);

@@ -3,6 +3,7 @@
 //! Logging can block, so it is done here, from snapshots. A healthy replica logs nothing here.
 
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
@@ -16,6 +17,7 @@ use super::clock_log::ClockLog;
 use super::lifecycle::Lifecycle;
 use super::memory_plan::release_memory_near_limit;
 use super::shared_status::SharedStatus;
+use super::starvation::StarvationMeter;
 use super::task_group::TaskGroup;
 use crate::store::CatchUp;
 
@@ -110,7 +112,13 @@ pub(super) async fn run_monitor(
     let mut warning_time = Instant::now() + FIRST_WARNING_DELAY;
     let mut transfer_log_time = Instant::now();
     let mut clock_log = ClockLog::default();
+    // The primaries of a node with many groups would all hand over at once.
+    let mut starvation_meter = lifecycle.span.is_none().then(StarvationMeter::new);
     while lifecycle.wait_for_poll(POLL_INTERVAL).await {
+        if let Some(is_starved) = starvation_meter.as_mut().and_then(StarvationMeter::poll_starved)
+        {
+            shared_status.is_starved.store(is_starved, Ordering::Relaxed);
+        }
         placer.review_placement();
         memory_limit.into_iter().for_each(release_memory_near_limit);
         for event in trace_events.try_iter().take(trace_events.len()) {

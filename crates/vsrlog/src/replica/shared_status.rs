@@ -1,6 +1,6 @@
 //! The replica's latest status, for the threads that do not run the protocol.
 
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,8 @@ pub(super) struct SharedStatus {
     max_age: Duration,
     /// Only the metrics show it.
     pub(super) outvoted_peer_count: AtomicUsize,
+    /// The monitor's last result of [`super::starvation`], which the protocol takes.
+    pub(super) is_starved: AtomicBool,
 }
 
 impl SharedStatus {
@@ -20,6 +22,7 @@ impl SharedStatus {
             latest: Mutex::new((status, Instant::now())),
             max_age,
             outvoted_peer_count: 0.into(),
+            is_starved: false.into(),
         }
     }
 

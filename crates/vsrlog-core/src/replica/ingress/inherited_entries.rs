@@ -30,6 +30,7 @@ pub(super) fn find_inherited_entries(
         EntryKind::Request => !(rules.frees_space)(entry.get_body()),
         EntryKind::ViewStart => entry.get_header().op == view_start_op,
         EntryKind::RefusedRequest | EntryKind::TimeStep | EntryKind::TimeMark => true,
+        EntryKind::Digest => true,
         _ => false,
     };
     (entries.get_last_op() >= view_start_op && entries.iter().all(is_ordinary))

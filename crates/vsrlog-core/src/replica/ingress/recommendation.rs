@@ -5,7 +5,8 @@
 //! from its spare, as soon as the failure detector does, and needs no short timeout of its own.
 //!
 //! Two rules keep clients from moving back and forth. Slow and degraded replicas are excluded only while they are a
-//! minority, backlogged ones included, so overload moves few clients. Only a lag of the health timeout excludes a
+//! minority, backlogged ones included, so overload moves few clients. A restarted replica that has not been recommended
+//! again counts as down there, so its catch-up does not keep clients at a slow one. Only a lag of the health timeout excludes a
 //! replica regardless. And a replica returns only after it has been fit for a hold time,
 //! which doubles if it fails again soon.
 //!
@@ -21,7 +22,7 @@ use vsrlog_format::message::{
     CLIENT, EntryPoints, Heartbeat, Payload, RecoveryState, ViewChangeReason, ViewNotification,
 };
 use vsrlog_format::quorum::MAX_REPLICA_COUNT;
-use vsrlog_format::types::{ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, View};
+use vsrlog_format::types::{BootId, ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, View};
 
 use crate::replica::Phase;
 use crate::replica::action::{Action, Actions, TraceEvent};
@@ -41,6 +42,8 @@ struct Record {
     changed_at: Instant,
     /// An op that half of the replicas had processed at the given time, and that this one has not.
     lag_mark: Option<(OpNumber, Instant)>,
+    /// The last boot that is known to have been recommended.
+    fit_boot_id: BootId,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -118,7 +121,7 @@ impl Recommendation {
         let fit_replicas = self.get_fit_replicas();
         let Recommendation { records, silence_detector, .. } = self;
         let (mut working, mut slow) = (ReplicaSet::default(), ReplicaSet::default());
-        let mut far_behind = ReplicaSet::default();
+        let (mut far_behind, mut established) = (ReplicaSet::default(), ReplicaSet::default());
         let heartbeats = (context.peers.iter_linked().chain([(context.id, &own_heartbeat)]))
             .filter(|(_, heartbeat)| heartbeat.recovery_state == RecoveryState::Verified);
         let refusing = heartbeats
@@ -128,27 +131,32 @@ impl Recommendation {
         let backlogged = heartbeats.clone().filter(|(_, heartbeat)| heartbeat.is_backlogged);
         let backlogged: ReplicaSet = backlogged.map(|(replica, _)| replica).collect();
         let is_overloaded = 2 * backlogged.count_replicas() >= heartbeats.clone().count();
+        let degraded = heartbeats.clone().filter(|(_, heartbeat)| heartbeat.is_degraded);
+        // Clients gain nothing by moving if most hosts withhold their cores.
+        let is_common = 2 * degraded.clone().count() > heartbeats.clone().count();
+        let degraded: ReplicaSet = degraded.filter(|_| !is_common).map(|(id, _)| id).collect();
         let health_timeout = context.config.get_health_timeout();
         let mut ops: Vec<OpNumber> =
             heartbeats.clone().map(|(_, heartbeat)| heartbeat.processed_op).collect();
         ops.sort_unstable();
         let median_op = ops[ops.len() / 2];
         // The primary measures the lag, because a replica that receives nothing does not know of its own.
-        for (replica, &Heartbeat { processed_op, is_lagging, is_degraded, results, .. }) in
-            heartbeats
-        {
+        for (replica, &Heartbeat { boot_id, processed_op, is_lagging, results, .. }) in heartbeats {
             if results.is_replaying {
                 continue;
             }
-            let mark = &mut records[replica.to_index()].lag_mark;
+            let Record { lag_mark: mark, fit_boot_id, .. } = &mut records[replica.to_index()];
             mark.take_if(|&mut (op, _)| op <= processed_op || !was_adopted);
             *mark = mark.or((processed_op < median_op).then_some((median_op, now)));
             working.insert(replica);
+            if fit_replicas.contains(replica) || *fit_boot_id == boot_id {
+                established.insert(replica);
+            }
             // Half of the timeout for a return, so that a lag near the limit causes no repetition.
             let max_lag = context.peers.get_round_trip(replica)
                 + if fit_replicas.contains(replica) { timeout } else { timeout / 2 };
             let max_lag = if is_overloaded { max_lag.max(health_timeout / 4) } else { max_lag };
-            if (is_lagging || is_degraded) && !is_overloaded
+            if (is_lagging || degraded.contains(replica)) && !is_overloaded
                 || mark.is_some_and(|(_, time)| now - time >= max_lag)
             {
                 slow.insert(replica);
@@ -163,12 +171,12 @@ impl Recommendation {
                 && now - record.changed_at < record.hold_time.min(max_hold_time)
         };
         // Those that are excluded already count too, or one after another could be.
-        let impaired = working.iter().filter(|&replica| {
+        let impaired = established.iter().filter(|&replica| {
             slow.contains(replica)
                 || backlogged.contains(replica)
                 || !fit_replicas.contains(replica)
         });
-        let may_exclude = 2 * impaired.count() < working.count_replicas();
+        let may_exclude = 2 * impaired.count() < established.count_replicas();
         let mut selected = ReplicaSet::default();
         for replica in context.consensus.get_membership().iter_replicas() {
             let record = &mut records[replica.to_index()];
@@ -203,6 +211,12 @@ impl Recommendation {
         }
         let previous = self.get_fit_replicas();
         (self.entry_points, self.suspended) = (next, suspended);
+        let boots = context.peers.iter_heard().map(|(id, heartbeat)| (id, heartbeat.boot_id));
+        for (replica, boot_id) in boots.chain([(context.id, context.boot_id)]) {
+            if next.replicas.contains(replica) {
+                self.records[replica.to_index()].fit_boot_id = boot_id;
+            }
+        }
         for replica in ReplicaSet(previous.0 ^ self.get_fit_replicas().0).iter() {
             let Some(record) = self.records.get_mut(replica.to_index()) else {
                 continue;

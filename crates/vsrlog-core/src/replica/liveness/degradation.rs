@@ -6,8 +6,10 @@
 //! none, and a constant delay of one machine has.
 //!
 //! A replica is *degraded* once its excess has been far above the median of the others for a few seconds. It is then
-//! no entry point, and no primary. Heartbeats keep measuring it, so it returns only when the delay has ended. Nothing
-//! here affects safety.
+//! no entry point, and no primary. Heartbeats keep measuring it, so it returns only when the delay has ended.
+//!
+//! A replica is also degraded after a second in which it is *starved* of processor time. That is no effect of its role, so
+//! it counts under overload too. Nothing here affects safety.
 
 use std::time::Duration;
 
@@ -28,6 +30,7 @@ pub(super) struct Degradation {
     /// The time with too much excess, minus the time without.
     score: Duration,
     is_degraded: bool,
+    pub(super) is_starved: bool,
     evaluated_at: Instant,
 }
 
@@ -60,6 +63,9 @@ impl Degradation {
             && (context.are_links_saturated(max_delay)
                 || context.peers.iter_linked().any(|(_, heartbeat)| heartbeat.is_backlogged));
         self.score = match !is_overloaded && self.has_excess(context) {
+            _ if self.is_starved => {
+                (self.score + elapsed * DEGRADED_SCORE_INTERVALS).min(max_score)
+            }
             true => (self.score + elapsed).min(max_score),
             false => self.score.saturating_sub(elapsed),
         };

@@ -68,6 +68,10 @@ impl Liveness {
         self.degradation.is_degraded()
     }
 
+    pub(super) fn set_starved(&mut self, is_starved: bool) {
+        self.degradation.is_starved = is_starved;
+    }
+
     /// Records that this replica is about to leave its view for `view`.
     pub(super) fn record_new_view(
         &mut self,

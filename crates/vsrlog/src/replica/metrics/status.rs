@@ -71,7 +71,7 @@ pub(super) fn encode_status(
         ("trimmed_op", "The op after which its log starts", status.trimmed_op.0),
         ("members", "The voters and standbys of its membership", status.membership.get_members().len() as u64),
         ("linked_replicas", "The peers with which it exchanges heartbeats", status.linked_replicas.len() as u64),
-        ("degraded", "Whether it delays messages far more than its peers do", status.is_degraded.into()),
+        ("degraded", "Whether it delays messages far more than its peers do, or lacks its cores", status.is_degraded.into()),
         ("damaged_ops", "The entries that await repair", status.damaged_op_count),
         ("damaged_chunks", "The chunks that await repair", status.damaged_chunk_count as u64),
         ("waiting_for_checkpoint", "Whether the next checkpoint waits for the previous one", status.is_waiting_for_checkpoint.into()),
