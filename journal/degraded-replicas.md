@@ -32,3 +32,18 @@ My first version ignored the samples of a primary with 16 KiB in transit, as the
 
 `intermittent_backup` had a p99 of 7.6 ms and a maximum of 38 ms, in one full run on a dedicated 32-vCPU machine without steal. The 32.5 ms before it are from an earlier run, so the two
 were not alternated. `loss_30`, `link_saturation` and `flapping_backup` had no view change in one shortened run each.
+
+## Starved replicas
+
+[On six machines](six-machines.md#the-aftermath-of-a-power-loss), a primary whose host took half of its processor time stayed for 8 s, and clients waited for 7 s.
+
+| Option | Assessment |
+|---|---|
+| Count a primary's round trips during a backlog too | An overloaded cluster would pass the primary around, which is why they do not count. |
+| The time that threads wait for a core | A primary has more work, so that follows the role too. |
+| **Steal time** | Used. It is the host's doing. Above half of the busy time, a replica is degraded after 1 s instead of 3 s. In those runs, the waits of several seconds began above that ratio. |
+
+If most replicas are degraded, none is excluded for it. The first version kept out whichever three had announced it first. A node with many groups does not use the rule, because all of its primaries would hand over at once.
+
+The limit of a minority also counted replicas that were catching up after a restart. A returning zone was therefore worse than a dead one: no slow entry point could be excluded until it lagged by the health timeout.
+That is the inferred cause of a wait of 809 ms in `failover_crash` with 40 million accounts, in which an entry point waited for its checkpoint and was not excluded. Such replicas now count as down. Only a script tests that.

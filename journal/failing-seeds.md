@@ -115,3 +115,13 @@ The other seeds with admitted bytes are attributed to it by their message alone.
 | Seed, at the first commit with digests | Final state, whose cause was not traced |
 |---|---|
 | 5129 | A sole voter lacks a block of its history, and two members are down. A standby that has reset its log cannot finish its transfer, although the driver expects progress. |
+
+## Three seeds of release 0230f188
+
+These were replayed with that release. None lost an entry or gave a wrong answer.
+
+| Seed | Cause | State |
+|---|---|---|
+| 65603 | The sole voter has the only copy of the checkpoint at op 74, and its manifest is damaged. Two standbys have applied the whole log, but have saved only op 70, and repeat a transfer of op 74 for ever. | This is the final state of 8020730, whose script passes with digests. |
+| 65680 | Two voters restart from a checkpoint at op 93, and their replay checks hold them before the next one, at op 98. The third, which restarted later, waits for its own check at op 216. No data is damaged. | This is the final state of 22984. The replay check no longer exists. |
+| 60537 | The check. The histories of two voters differ from segment 7 on, and the only copies of the correct segments 9 to 11 are then damaged. After `keep-state`, both voters report those three as lost, which is right. The driver still required a read of the whole history, because the diverged voter had an intact checkpoint when it formed that expectation. | The check is unchanged. It needs a saved diverged checkpoint, which digests now prevent unless an operator keeps it. |

@@ -53,14 +53,34 @@ failures. The figures before are single earlier runs of `0230f188`, so the two w
 The longest wait of any client had medians of 37 to 38 ms and 19 to 20 ms. `loss_30`, with a million accounts for 20 s, had no view change in
 three runs.
 
+## Admission behind `ViewStart`
+
+A new primary admitted requests only after it had applied its `ViewStart`, which cost 5 to 7 ms. Admission needs the sessions, the version, the memory estimate and the checkpoint schedule as of the head of the log.
+
+| Option | Assessment |
+|---|---|
+| Derive all of that from any uncommitted entries | It repeats the executor's rules for registrations, expiries, ticks, memberships and formats in the primary. Those entries are rare in the last milliseconds of a view. |
+| **Derive it only from ordinary requests, and otherwise wait as before** | Used. The executor's answer names its op, so a late answer or a restore cannot mislead the primary. |
+| Also forward the pending requests with each vote, so that they share the write of `ViewStart` | It would save one more round trip, and one write on slow disks. But every failed view change would resend a window on links that may be the reason for it. Not built. |
+
+A membership change had relied on the old rule for its proof that the view has committed an entry. It now checks that itself.
+A restarted replica also proposed a view before it had heard the better candidates, if it already knew the current view. It now waits one turn until it is verified.
+
+The traces show the sessions loaded within 1 ms of the view's start. These single runs of `eeb1316b` had a dedicated 32-vCPU machine, and did not alternate with an earlier build, so they do not isolate the gain.
+
+| Scenario | Median gap (ms) | Longest wait of a client, by fault (ms) |
+|---|---|---|
+| `failover_crash`, 40 million accounts, 1,000,000 transfers/s, in memory | 11.3 | 33, **280**, 23, 22, **809** |
+| `failover_silent`, the same | 29.7 | 55, 45, 65, 49, 52 |
+| `failover_silent` as specified, on 14 cores beside another run | 33.5 | 44, 38, 38, 42, 40 |
+
+The two long waits were at entry points that waited for a checkpoint [while earlier primaries caught up](degraded-replicas.md#starved-replicas).
+
 ## Not done
 
 - **The first kill of each run had the longest gap.** I guessed that a candidate waited for a better one, but an independent test found the harness:
   the first notices made the emulator open its 256th descriptor, and the kernel stalled it to grow the table. With the table grown in advance, the
   first gap on a loaded machine fell from 46 to 64 ms to 30 to 40 ms, like the later ones. The emulator now does that, which is the harness's gain.
-- **A new primary still admits requests only after it has applied its `ViewStart`,** which costs 5 to 7 ms, and two of the eight serial writes on slow
-  disks. The uncommitted entries give the sessions' request numbers, but admission also relies on the applied state for the format, the version,
-  the memory estimate, timers and the checkpoint schedule.
 - Clients get no notice, and the other timeouts still derive from `suspicion_timeout_ms`.
 
 ## All scenarios with faults
@@ -84,3 +104,20 @@ These are single runs on a dedicated 32-vCPU machine with a million accounts, sh
 | `rolling_upgrade` | 20 | A gap of 55 ms | **Missed** |
 
 `far_behind` and `replace_all` did not run. [Error correction](error-correction.md) has `light_loss` and `corruption`.
+
+## What stands in the way
+
+These single runs of `eeb1316b` had 40 million accounts unless the scenario says otherwise, and their data in memory except for `light_loss`. Two ran at a time, on 14 and on 18 shared cores, so **their percentiles are
+too high, and prove no miss.** An event trace gave the phases.
+
+| Scenario | Result | Cause |
+|---|---|---|
+| `fast_restart_during_zone_loss` | A gap of 893 ms, against **650** | 500 ms without the process, 46 until its port is bound, **257 to scan the log**, 28 until the proposal, and 62 to the first reply. Even a scan at the disk's speed would miss the bound. The replica must vote from its restart record before it opens the log, which is not built. |
+| `failover_slow_disks`, on a busy machine and without the change above | A gap of 370 ms, and a maximum of 3 s, against **400** | Each log write is two ordered writes of 50 ms. The writes in progress took up to 200 ms, the view number 100, and `ViewStart` 100 to 200. A request that was already 200 ms old waits for all of that, so the bound needs [one serial write](one-serial-write.md). Small requests had up to 0.8 s. The seconds were large requests, whose credit and window assume a shorter latency. |
+| `light_loss` | p50 9.0 ms and p99 14.6 ms, against **8** and **12** | Ten of the 20 slowest batches are in the first 1.5 s, which is about one for each of the 12 clients. Each sends every 0.6 s, and codes only after a loss of its own. The bound allows five. |
+| `backlog_view_change` | A gap of 323 ms, against **200** | Its 18 cores were saturated before the fault, with a p99 of 0.2 to 0.9 s. For 2 s after the view change, the two lagging entry points repeatedly reported lost submissions, whose cause is unknown. |
+| `rolling_upgrade`, 40 s | A gap of 20.4 ms, against **20** | A traced handover took 12 ms. The three longest gaps had no view change. |
+| `zone_loss`, 45 s | A gap of 22 ms, and a p99 of 14.8 ms against **10** | Two entry points waited for a checkpoint for 270 ms while the zone caught up. |
+| `replace_all`, 90 s | A gap of 24 ms, and a p99 of 23 ms against **10** | The last replacement outlasted the load. |
+
+`far_behind` was killed after 170 s, probably for lack of memory, with its files in memory beside another run. `loss_30_failover` did not finish in the available time, and `flapping_backup` and `corruption` did not run again.

@@ -56,5 +56,18 @@ None of these explanations is measured yet.
 Ratings alone give `intermittent_backup` a p99 of 7.6 ms, and `dead_entry_point` has a maximum of 13.5 ms without hedging. What hedging would still shorten is the wait for an entry point
 that falls silent without a crash notice, which is the suspicion timeout of 60 ms.
 
-A rule at the primary shortens that wait without hedging: it excludes a replica that both lags and is silent after half of the timeout. In one script of the simulator, the wait fell from 58.5 to 35.2 ms.
-It is in commit `bb339000`, and reverted, because it has not run on real processes. It may move the 10,000 clients of `single_transfers` whenever a replica is starved for 30 ms, so measure that and `loss_30` first.
+## What replaced it
+
+The primary decides which requests are late, because only it sees a continuous stream from every replica. A client cannot tell a silent entry point from a stall of the whole cluster, in which all clients would hedge at once.
+
+| Option | Wait of a silent entry point's client | Assessment |
+|---|---|---|
+| The suspicion timeout | 58.5 ms in a script | |
+| Exclude a replica that lags and is silent, after half of that timeout (`bb339000`) | 35.2 ms in that script | The timeout is fixed, and a false exclusion lasts for seconds. |
+| Backups answer an active primary at every tick | Not built | It adds a third to the heartbeats of a group with a low load. |
+| **Suspend a replica whose heartbeat is awaited, after the timeout of an active peer** | **20, 28 and 32 ms** in `silent_entry_point` | Used. |
+
+A suspension ends with the next heartbeat, and raises that replica's timeout, so a starved process or loss cause one and not a series. A script at 30% loss allows ten in 10 s. None happens under overload.
+The run had 14 shared cores of a dedicated machine. `single_transfers` has not run with it.
+
+**Not covered.** If no other request commits, the wait is still the suspicion timeout. If only the link between a client and its entry point fails, it is the client's retry timeout.

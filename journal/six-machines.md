@@ -106,3 +106,23 @@ so this network excludes 10 ms whatever the product does. Separate machines with
 
 **Question.** With release `0230f188`, the p99 at 2,000,000 transfers/s stayed above 1 s for 30 s after the primary lost power. One machine shares its disk and its cores among the replicas, so a returning
 replica slows the others there in any case. On six machines, is the p99 back within twice its earlier value after 2 s, and does it stay there while that replica returns?
+
+**Answer: the aftermath is gone, but starved machines still cause waits of seconds.** Two verified runs of `eeb1316b` had six replicas and three client machines of 8 virtual cores, 40 million accounts, and 55 s of load.
+The primary lost power, and restarted after 11 s without its restart record. In each run, one more replica lost about 2.5 cores to steal time from the start, and lagged by 10 to 20 s.
+
+| The p99 of each second (ms): median, maximum | First run | Second run |
+|---|---|---|
+| Before the fault | 305, 2,095 | 496, 1,754 |
+| The second of the fault, and the next | 570 and 351 | 151 and 35 |
+| From then until the restart | 245, 382 | 155, 832 |
+| From the restart until second 41 | 420, 1,244 | 322, 1,224 |
+| From second 42 on | 2,310, 3,441 | 5,153, 6,873 |
+| Gap in replies; catch-up | 192 ms; 31 s | 158 ms; 49 s |
+
+The last seconds are no effect of the fault, but of new steal time:
+
+- In the first run, an entry point lost 2.6 cores. It stayed recommended, because two replicas were excluded already, and one of those was only catching up.
+- In the second, the primary lost 2.5 to 4.3 cores for 8 s, and the rate fell to a quarter. Its round trips showed that, but they do not count during a backlog.
+
+[Both are changed](degraded-replicas.md#starved-replicas). The returning replica waited for its own checkpoints in about half of the samples, so it gained only half of the log's rate, and nothing while it was starved.
+The gap is long because such a network keeps the suspicion timeout high. I did not identify which of the earlier changes removed the aftermath.
