@@ -35,7 +35,7 @@ const MIN_WINDOW_RANGE_COUNT: usize = 2;
 /// Five copies of this take over half a millisecond at 1 Gbit/s.
 const LOADED_BYTES: usize = 16 << 10;
 /// A backup is skipped when its link trails the quorum's by a window and by this many suspicion timeouts.
-const MAX_LAG_TIMEOUTS: u32 = 8;
+const MAX_LAG_TIMEOUTS: u32 = 7;
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct FlowControl {
