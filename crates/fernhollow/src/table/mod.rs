@@ -10,6 +10,7 @@ mod parallel;
 mod prefault;
 mod row_map;
 mod row_pool;
+mod shard;
 
 pub(crate) use burst::{prefetch_buckets, prefetch_values};
 pub(crate) use column::Column;
@@ -18,3 +19,4 @@ pub(crate) use intrinsics::{CACHE_LINE_BYTES, prefetch, prefetch_slice};
 pub(crate) use parallel::{map_in_parallel, run_in_parallel, run_pipeline, start_or_defer};
 pub(crate) use row_map::{KeyedRow, LoadBuffer, RowLoader, RowMap};
 pub(crate) use row_pool::{OwnedRow, RowPool};
+pub(crate) use shard::grow_shard_early;

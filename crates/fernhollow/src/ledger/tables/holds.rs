@@ -13,7 +13,7 @@ use super::change_log::{ChangeLog, ChangeNumber, StoredRow};
 use crate::ledger::accounts::AccountRow;
 use crate::ledger::checkpoint::{Group, TableGroup};
 use crate::ledger::digest::mix_bits;
-use crate::table::{prefetch, prefetch_buckets};
+use crate::table::{grow_shard_early, prefetch, prefetch_buckets};
 use crate::wire::{HoldSearch, MAX_BATCH_SIZE};
 
 /// Bounds the memory of a merge.
@@ -238,6 +238,8 @@ impl HoldTable {
         let shard = &mut self.shards[index];
         if shard.len() < shard.capacity() / 4 && shard.capacity() > MIN_SHRUNK_CAPACITY {
             shard.shrink_to_fit(hash_entry);
+        } else if previous.is_none() {
+            grow_shard_early(shard, (index, SHARD_COUNT), hash_entry);
         }
         self.hold_count -= u64::from(previous.is_some());
         let previous = previous.unwrap_or(OpenHold::create_tombstone(hold.id));

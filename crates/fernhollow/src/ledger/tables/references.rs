@@ -14,7 +14,7 @@ use vsrlog::{Bytes, Checkpoint, CheckpointError, CheckpointWriter, Deadline};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::ledger::checkpoint::{TableGroup, build_format_error};
-use crate::table::{prefetch_buckets, run_in_parallel};
+use crate::table::{grow_shard_early, prefetch_buckets, run_in_parallel};
 
 /// The index has the low 32 bits of a number.
 pub(in crate::ledger) const MAX_REFERENCE_COUNT: u64 = 1 << 31;
@@ -98,25 +98,28 @@ impl ReferenceTable {
         ((hash >> 32) as usize % SHARD_COUNT, hash as u32)
     }
 
-    /// Returns the shard of `entry`, which has `number`, and its slot.
+    /// Returns the index of the shard of `entry`, which has `number`, and its slot.
     #[inline(always)]
-    fn locate_slot(&mut self, number: u64, entry: Entry) -> (&mut HashTable<Slot>, Slot) {
+    fn locate_slot(&mut self, number: u64, entry: Entry) -> (usize, Slot) {
         let Entry { ledger, reference, .. } = entry;
         let (index, hash) = self.hash_key(ledger, reference);
         if self.shards.is_empty() {
             self.shards.resize_with(SHARD_COUNT, HashTable::new);
         }
-        (&mut self.shards[index], Slot { hash, low_number_bits: number as u32 })
+        (index, Slot { hash, low_number_bits: number as u32 })
     }
 
     #[inline(always)]
     fn insert_slot(&mut self, number: u64, entry: Entry) {
-        let (shard, slot) = self.locate_slot(number, entry);
-        shard.insert_unique(widen_hash(slot.hash), slot, |slot| widen_hash(slot.hash));
+        let (index, slot) = self.locate_slot(number, entry);
+        let (shard, hash_slot) = (&mut self.shards[index], |slot: &Slot| widen_hash(slot.hash));
+        shard.insert_unique(widen_hash(slot.hash), slot, hash_slot);
+        grow_shard_early(shard, (index, SHARD_COUNT), hash_slot);
     }
 
     fn remove_slot(&mut self, number: u64) {
-        let (shard, slot) = self.locate_slot(number, self.get_entry(number));
+        let (index, slot) = self.locate_slot(number, self.get_entry(number));
+        let shard = &mut self.shards[index];
         let entry = shard.find_entry(widen_hash(slot.hash), |other| *other == slot);
         entry.ok().expect("the entry is indexed").remove();
         if shard.len() < shard.capacity() / 8 {
