@@ -50,3 +50,28 @@ the latency that the other entry points allow themselves, so they admitted as li
 | **None, once the primary sends the headers of other entry points** | 90%, 102%, 107%, 117%, and 93% to 100% at ten times the load |
 
 The capacity is that of a run without timeouts, which has the same defect. The first figure of the last row is 89.5%, just below the bound.
+
+## A limit only after a late request
+
+The limit followed the recent rate of completions, which after an idle time is zero. So an idle cluster admitted a burst one request at a time, and 31 and 34 of the 72 calls of
+`short_timeouts_throttle_idle_cluster.py` failed. The rate shows the capacity only while requests queue. `credit/capacity.rs` therefore has no estimate until a request has been late, and only a late one
+lowers it. That script passed twice, with bursts of 0.11 to 0.20 s. The minimum of two batches that shrank with the timeout is deleted.
+
+The test of full batches had passed only by its seed. These are the shares of the capacity that were answered in time, for three seeds. Calls that were executed late were not the cause: links were idle.
+
+| Change, cumulative | 15 clients, 250 kB, 150 ms | 16 clients, 32 kB, 100 ms | 6 clients, 32 kB, 200 ms |
+|---|---|---|---|
+| Before | 84 to 108% | 81 to 102% | 102 to 103% |
+| The new estimate, with the base latency plus a fifth of the timeout, plus one request | 84 to 105% | 86 to 105% | 81 to 102% |
+| The primary's own bodies queue for one resend interval on its link, instead of 40 ms more | 88 to 89% | 86% | 97 to 98% |
+| Their minimum window is 32 KiB instead of 128 | 81 to 95% | 102% | 102 to 103% |
+| The bulk window between certificates allows 13/8 of the base latency | 94 to 102% | 102 to 103% | 98 to 103% |
+| **A quarter of the timeout** | 94 to 102% | 97 to 103% | 103 to 104% |
+
+The third row raised the capacity itself from 518 to 578 of the links' 600 batches. The rows between have fewer runs. Shares above 100% arise because the capacity's measurement includes its start.
+The wrong guess was that client copies wasted the links; a count of bytes by message showed none. A larger constant part, of two requests, gave 68 to 89% with full batches.
+
+The limit of 51% on a link of 6 Mbit/s was the backlog of the first burst, which clients send before any latency is known. After 10 s the same load gets 97 to 101%. After 3 s the new estimate had only 36 to 39%, against 43 to 56%.
+
+On an idle 32-vCPU machine, the earlier design already answered 95 to 97% of the executed transfers in time, at 1.4 and 4 times the capacity. Its 77% came from the busy host.
+`loss_30` (12 s, 2 million accounts, in memory) had a p99 of 105, 54 and 61 ms with it, alternating with 55, 53 and 75 ms of `0230f188`, so that suspected regression was not confirmed.

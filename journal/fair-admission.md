@@ -81,3 +81,16 @@ The final rule has no smoothing, and moves the base halfway to each lower sample
 | 12/8 | 61 to 69; 352 to 371 | 67 to 89; 340 to 405 |
 
 **Not done:** beside a flood of holds the p99 was still 358 ms against 23. While a checkpoint is overdue, the primary delays all requests in order of arrival, also the light ones.
+
+## Late checkpoints, slow disks and growing tables
+
+On an idle 32-vCPU machine, with three replicas in memory, 32 floods raised the regular p99 from 2.1 to 38 ms, and one flood of holds from 1.9 to 66 ms.
+
+| Cause | Change |
+|---|---|
+| While a checkpoint was overdue, the primary paced all requests in order of arrival. | It holds a bulk request, as it does for stored data. Light ones pass, up to half of the released bytes. |
+| The 1,024 shards of the holds fill evenly, so all doubled within a few batches. The apply thread then cleared pages for up to 35 ms at a time. | Each shard doubles at its own load, from 5/8 to 1. The same applies to references. |
+| After the disks became 400 times slower, the base latency rose by a sixteenth per sample, and a load of 7.5 MB/s kept a growing backlog. | The base rises with a time constant of 250 ms, and a long round trip grows the window by up to a half. |
+
+Growth by half of the latency's distance to its target failed `entry_point_forwards_one_window_and_keeps_room_for_another_client`. Growth by a round trip's share of 250 ms
+delayed a small request by 71 ms instead of at most 60. Both overshoot.

@@ -56,3 +56,9 @@ The primary also still searches the filter on its apply thread for a batch of la
 Two runs of `old_retries_delay_others.sh` on a host with a load average near 100 had a regular p99 of 171 and 77 ms, beside controls of 78 and 68 ms. The changes were not measured separately.
 The cost: under the first [read budget](read-budget.md), none of the eight batches finished within the 8 s, where the cluster had served 20,000 ids/s.
 A third run, with the final budget at a load average of 146, had a p99 of 667 ms between controls of 164 and 68, and served 2,000 ids/s. Whether the host or the reads caused that is not known.
+
+## Spacing the jobs
+
+On an idle 32-vCPU machine, eight such sessions raised the regular p99 from 4.6 to 67 ms in memory, at 129,000 ids/s. On its disk they raised it from 5.1 to 33 ms, at 12,000 ids/s.
+A profile showed two causes. Jobs that share the disk end together, so their requests reached the apply thread without a gap. And a third of that thread's time for them went to the search of each id in memory, one cache miss after another.
+Two jobs of scattered ids now run at a time, and the search overlaps its misses.

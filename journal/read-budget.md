@@ -23,3 +23,9 @@ in earlier runs without the budget. The readers got 82 statements/s instead of 2
 ## Not done
 
 A statement of 20 rows still needs about 25 reads, which only another layout of the account index would change. Reads of the log for subscriptions keep their own pacer.
+
+## Fast reads raise the limit
+
+The throttle halves its share at every slow write, whatever has caused it. On a disk whose writes vary by themselves, the limit therefore stayed at 4, and scattered old ids were read at 12,000/s on an idle machine.
+A read that ends within 0.5 ms shows that the device has no longer queue. Such reads now raise a second limit additively, slower ones halve it, and the higher of the two limits applies.
+`statements_delay_commits.py` was not repeated.
