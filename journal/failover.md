@@ -115,7 +115,7 @@ too high, and prove no miss.** An event trace gave the phases.
 | `fast_restart_during_zone_loss` | A gap of 893 ms, against **650** | 500 ms without the process, 46 until its port is bound, **257 to scan the log**, 28 until the proposal, and 62 to the first reply. Even a scan at the disk's speed would miss the bound. The replica must vote from its restart record before it opens the log, which is not built. |
 | `failover_slow_disks`, on a busy machine and without the change above | A gap of 370 ms, and a maximum of 3 s, against **400** | Each log write is two ordered writes of 50 ms. The writes in progress took up to 200 ms, the view number 100, and `ViewStart` 100 to 200. A request that was already 200 ms old waits for all of that, so the bound needs [one serial write](one-serial-write.md). Small requests had up to 0.8 s. The seconds were large requests, whose credit and window assume a shorter latency. |
 | `light_loss` | p50 9.0 ms and p99 14.6 ms, against **8** and **12** | Ten of the 20 slowest batches are in the first 1.5 s, which is about one for each of the 12 clients. Each sends every 0.6 s, and codes only after a loss of its own. The bound allows five. |
-| `backlog_view_change` | A gap of 323 ms, against **200** | Its 18 cores were saturated before the fault, with a p99 of 0.2 to 0.9 s. For 2 s after the view change, the two lagging entry points repeatedly reported lost submissions, whose cause is unknown. |
+| `backlog_view_change` | A gap of 323 ms, against **200** | Its 18 cores were saturated before the fault, with a p99 of 0.2 to 0.9 s. For 2 s after the view change, the two lagging entry points repeatedly reported lost submissions. A script shows one cause, which is fixed: a returning client's retry of an executed request counted as lost if the fence was faster than the executor's lookup. The scenario has not run since. |
 | `rolling_upgrade`, 40 s | A gap of 20.4 ms, against **20** | A traced handover took 12 ms. The three longest gaps had no view change. |
 | `zone_loss`, 45 s | A gap of 22 ms, and a p99 of 14.8 ms against **10** | Two entry points waited for a checkpoint for 270 ms while the zone caught up. |
 | `replace_all`, 90 s | A gap of 24 ms, and a p99 of 23 ms against **10** | The last replacement outlasted the load. |

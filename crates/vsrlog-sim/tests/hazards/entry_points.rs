@@ -430,6 +430,24 @@ fn entry_point_repeats_a_reply_without_the_primary() {
 }
 
 #[test]
+fn retry_of_a_committed_request_is_not_reported_as_lost_while_the_executor_is_behind() {
+    let (mut cluster, client) = start_at(C);
+    ALL.into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Apply));
+    let call = cluster.submit_request(client);
+    cluster.run_for(compute_latency_bound(&cluster));
+    let fences = cluster.copy_packets(match_packets!(Payload::FenceCommitted(_)));
+
+    cluster.report_crash(C, &[A]);
+    cluster.wait_for_packet(fences);
+    cluster.run_for(compute_latency_bound(&cluster));
+    ALL.into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Apply));
+
+    cluster.wait_for_reply(call);
+    assert_eq!(cluster.count_event(TraceEvent::RepeatedReply), 1);
+    assert_eq!(cluster.count_event(TraceEvent::ReportedLostSubmission), 0);
+}
+
+#[test]
 fn lost_bundle_costs_one_fence_even_while_later_requests_keep_arriving() {
     let (mut cluster, client) = start_at(C);
     let version = cluster.commit_request(client).state.version;
