@@ -85,6 +85,11 @@ impl LogReader {
             || matches!(self.index.lock_shared().find_op(op), Lookup::Unscanned)
     }
 
+    /// Returns whether [`Self::finish_scan`] has anything to read.
+    pub fn has_unscanned_ops(&self) -> bool {
+        self.index.lock_shared().has_unscanned_ops()
+    }
+
     /// Verifies the part of the log that [opening skipped](crate::StorageOptions::defers_retained_log),
     /// if any, and returns its damaged ops. It reads through `disk`, which may pace the reads.
     pub fn finish_scan(

@@ -80,6 +80,11 @@ impl Scrubber {
         result
     }
 
+    /// Returns whether the last step has reached the end of the log, so that the next begins another cycle.
+    pub fn is_cycle_complete(&self) -> bool {
+        self.next_op == OpNumber(1)
+    }
+
     fn verify_next_records(&mut self) -> Result<Option<RangeInclusive<OpNumber>>, StorageError> {
         self.chunks.scrub_index()?;
         if self.requests.lock_rewrites().entries.is_none() {

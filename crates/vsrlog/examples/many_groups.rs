@@ -175,18 +175,23 @@ async fn measure_nodes(arguments: &Arguments) -> Result {
     for call_count in [0, call_count] {
         let (result, core_counts) =
             measure_cores(&nodes, run_load(std::mem::take(&mut logs), call_count)).await?;
-        let rate;
-        (logs, rate) = result?;
+        let (rate, op_rate);
+        (logs, rate, op_rate) = result?;
         println!(
-            "{} calls in flight: {rate:.0} records/s, on {core_counts:.1?} cores",
+            "{} calls in flight: {rate:.0} records/s in {op_rate:.0} ops/s, on {core_counts:.1?} cores",
             call_count.max(group_count)
         );
     }
 
     let (mut killed_node, kill_time) = (nodes.remove(0), Instant::now());
     killed_node.0.kill()?;
-    append_to_all(&mut logs).await?;
-    println!("after a kill: all serve after {:.2?}", kill_time.elapsed());
+    let append_record = async |(index, log): (usize, &mut Log)| {
+        log.append_next(index).await.map(|_| kill_time.elapsed())
+    };
+    let mut times = try_join_all(logs.iter_mut().enumerate().map(append_record)).await?;
+    times.sort();
+    let [half, most, all] = [50, 90, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+    println!("after a kill: half serve after {half:.0?}, 90% after {most:.0?}, all after {all:.0?}");
     drop(killed_node);
     let restart_time = Instant::now();
     nodes.extend(start_nodes(&config_path, &NODE_IDS[..1], group_count)?);
@@ -253,8 +258,8 @@ async fn append_to_all(logs: &mut [Log]) -> Result {
     Ok(())
 }
 
-/// Returns the logs, and the records per second.
-async fn run_load(logs: Vec<Log>, call_count: usize) -> Result<(Vec<Log>, f64)> {
+/// Returns the logs, and the records and the ops per second.
+async fn run_load(logs: Vec<Log>, call_count: usize) -> Result<(Vec<Log>, f64, f64)> {
     let total_weight: f64 = (1..=logs.len()).map(|rank| 1.0 / rank as f64).sum();
     let count_records =
         |logs: &[Log]| logs.iter().map(|Log(_, record_count)| record_count).sum::<u64>();
@@ -265,21 +270,23 @@ async fn run_load(logs: Vec<Log>, call_count: usize) -> Result<(Vec<Log>, f64)> 
             let mut calls = std::collections::VecDeque::from_iter(
                 (0..call_count).map(|_| log.append_next(index)),
             );
+            let (mut last_op, mut op_count) = (OpNumber(0), 0);
             while let Some(call) = calls.pop_front() {
-                call.await?;
+                let op = call.await?.op;
+                op_count += u64::from(std::mem::replace(&mut last_op, op) != op);
                 if start_time.elapsed() < MEASURING_TIME {
                     calls.push_back(log.append_next(index));
                 }
             }
-            Ok(log)
+            Ok((log, op_count))
         })
     };
-    let logs = try_join_all(logs.into_iter().enumerate().map(spawn_caller))
+    let (logs, op_counts): (Vec<_>, Vec<_>) = try_join_all(logs.into_iter().enumerate().map(spawn_caller))
         .await?
         .into_iter()
-        .collect::<Result<Vec<_>>>()?;
+        .collect::<Result<_>>()?;
     let rate = (count_records(&logs) - start_count) as f64 / start_time.elapsed().as_secs_f64();
-    Ok((logs, rate))
+    Ok((logs, rate, op_counts.iter().sum::<u64>() as f64 / start_time.elapsed().as_secs_f64()))
 }
 
 async fn verify_records(group_index: usize, Log(log, record_count): &Log) -> Result {

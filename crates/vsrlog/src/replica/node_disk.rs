@@ -1,4 +1,4 @@
-//! What the groups in a node's directory share on its disk: the reserve and the journal.
+//! What the groups in a node's directory share on its disk: the reserve, the journal and the rate of scrubbing.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use vsrlog_storage::journal::{
 use vsrlog_storage::{Disk, FileDisk, SharedReserve, StorageError};
 
 use super::lifecycle::Lifecycle;
+use super::paced_scrubber::ScrubBudget;
 use crate::config::GROUP_DIRECTORY;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -25,6 +26,7 @@ pub(super) struct NodeDisk {
     disk: Arc<dyn Disk>,
     group_parent_path: PathBuf,
     pub(super) reserve: SharedReserve,
+    pub(super) scrub_budget: ScrubBudget,
     journal: Arc<Journal>,
 }
 
@@ -46,7 +48,7 @@ impl NodeDisk {
         )?;
         let reserve = SharedReserve::open(Arc::clone(&disk))?;
         let journal = Journal::new(Arc::clone(&disk), JournalOptions::default());
-        Ok(Self { disk, group_parent_path, reserve, journal })
+        Ok(Self { disk, group_parent_path, reserve, scrub_budget: ScrubBudget::default(), journal })
     }
 
     /// Locks the data directory `path`. Returns `None` if it is not where a recovery would find it.

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender, at, bounded, select};
@@ -51,8 +51,8 @@ struct State {
 /// The executor bounds the number of reads.
 pub(super) struct QueryPool {
     state: Mutex<State>,
-    /// By worker.
-    wake_signals: Vec<(Sender<()>, Receiver<()>)>,
+    /// By worker. Each is created by its first use.
+    wake_signals: [OnceLock<(Sender<()>, Receiver<()>)>; THREAD_COUNT],
     threads: TaskPool,
     prefetch_threads: TaskPool,
     clients: ClientOutput,
@@ -74,7 +74,7 @@ impl QueryPool {
                 idle_workers: (0..THREAD_COUNT).collect(),
                 ..State::default()
             }),
-            wake_signals: (0..THREAD_COUNT).map(|_| bounded(1)).collect(),
+            wake_signals: Default::default(),
             threads: threads.create_pool(options)?,
             prefetch_threads: threads.create_pool(prefetch_options)?,
             clients: clients.clone(),
@@ -117,7 +117,7 @@ impl QueryPool {
                 let pool = Arc::clone(self);
                 self.threads.queue_task(move |lifecycle| pool.run_reads(lifecycle, index));
             } else {
-                let _ = self.wake_signals[index].0.try_send(());
+                let _ = self.get_wake_signal(index).0.try_send(());
             }
         }
     }
@@ -148,7 +148,7 @@ impl QueryPool {
             };
             drop(state);
             select! {
-                recv(self.wake_signals[index].1) -> _ => {}
+                recv(self.get_wake_signal(index).1) -> _ => {}
                 recv(at(deadline)) -> _ => {}
                 recv(lifecycle.get_stop_signal()) -> _ => {}
             }
@@ -196,6 +196,10 @@ impl QueryPool {
             self.lock_state().reads.finish_turn(connection, start_time.elapsed());
         }
         Ok(())
+    }
+
+    fn get_wake_signal(&self, index: usize) -> &(Sender<()>, Receiver<()>) {
+        self.wake_signals[index].get_or_init(|| bounded(1))
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {

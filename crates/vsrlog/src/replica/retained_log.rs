@@ -56,7 +56,8 @@ impl RetainedLogScan {
         demand: &Receiver<()>,
         protocol: &ProtocolRunner,
     ) -> Result<(), StorageError> {
-        loop {
+        // Each waiting scan holds a thread, and most groups of a starting node have nothing to scan.
+        while self.reader.has_unscanned_ops() {
             match demand.recv_timeout(STATUS_POLL_INTERVAL) {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 Err(_) if self.status.get_status().applied_op < self.stored_commit => {}

@@ -23,6 +23,7 @@ use super::local_clients::LocalClients;
 use super::metrics::Observables;
 use super::network::{Attachment, NodeOwnership};
 use super::paced_disk::PacedDisk;
+use super::paced_scrubber::PacedScrubber;
 use super::peer_thread::PeerView;
 use super::protocol_host::ProtocolHost;
 use super::protocol_runner::ProtocolRunner;
@@ -38,6 +39,8 @@ use crate::runtime::{Role, Tenancy};
 
 /// Protocol events that wait to be logged. Further ones are dropped.
 const MAX_TRACE_EVENT_COUNT: usize = 256;
+/// The same for view changes. The channel allocates all of its slots, in each group.
+const MAX_VIEW_CHANGE_COUNT: usize = 16;
 
 /// Each method starts the workers of one job, and returns the channel for their commands.
 struct WorkerBuilder<'a> {
@@ -88,6 +91,8 @@ pub(super) fn start_workers(
     let writes = builder.start_writer(writer, journaled_disk.clone());
     let reads = builder.start_reader(reader, &disk, core.replayed_ops, core.stored_commit)?;
     let load = Arc::clone(disk_load);
+    let scrub_budget = context.node_disk.as_ref().map(|disk| disk.scrub_budget.clone());
+    let scrubber = PacedScrubber::new(scrubber, scrub_budget.unwrap_or_default());
     builder.workers.spawn_task(Role::Maintain, async move |lifecycle| {
         let result = storage_threads::run_maintenance(
             &lifecycle,
@@ -112,7 +117,7 @@ pub(super) fn start_workers(
     )?;
 
     let (trace_events, trace_receiver) = bounded(MAX_TRACE_EVENT_COUNT);
-    let (view_changes, view_change_receiver) = bounded(MAX_TRACE_EVENT_COUNT);
+    let (view_changes, view_change_receiver) = bounded(MAX_VIEW_CHANGE_COUNT);
     let host = ProtocolHost {
         replica: core.replica,
         clock: core.clock,
