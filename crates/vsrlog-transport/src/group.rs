@@ -5,12 +5,12 @@
 
 use std::ops::Deref;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 
 use foldhash::HashMap;
 use vsrlog_format::message::{Message, TrafficClass};
 use vsrlog_format::route::NodeId;
-use vsrlog_format::types::{ClusterId, ConnectionId, ReplicaId, StateMachineName};
+use vsrlog_format::types::{BootId, ClusterId, ConnectionId, ReplicaId, StateMachineName};
 
 use crate::certificates::to_peer_id;
 use crate::connection::MessageBatch;
@@ -33,16 +33,44 @@ pub(crate) struct GroupTable {
     groups: RwLock<HashMap<ClusterId, Group>>,
     /// By node. See [`NodeTransport::probe_peer`].
     arrival_counts: Box<[AtomicU32]>,
-}
-
-impl Default for GroupTable {
-    fn default() -> Self {
-        let arrival_counts = (0..=u16::MAX).map(|_| AtomicU32::new(0)).collect();
-        Self { groups: RwLock::default(), arrival_counts }
-    }
+    pub(crate) own_boot_id: BootId,
+    /// The boot of each node that has last connected, and whether its watchdog has reported its end.
+    peer_boots: Mutex<HashMap<NodeId, (BootId, bool)>>,
 }
 
 impl GroupTable {
+    pub(crate) fn new(own_boot_id: BootId) -> Self {
+        let arrival_counts = (0..=u16::MAX).map(|_| AtomicU32::new(0)).collect();
+        Self {
+            groups: RwLock::default(),
+            arrival_counts,
+            own_boot_id,
+            peer_boots: Mutex::default(),
+        }
+    }
+
+    fn lock_peer_boots(&self) -> MutexGuard<'_, HashMap<NodeId, (BootId, bool)>> {
+        self.peer_boots.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn record_boot(&self, peer: NodeId, boot_id: BootId) {
+        let mut boots = self.lock_peer_boots();
+        if boots.get(&peer).is_none_or(|&(known_id, _)| known_id != boot_id) {
+            boots.insert(peer, (boot_id, false));
+        }
+    }
+
+    /// Returns whether `boot_id` is that of a peer, and its end is news.
+    pub(crate) fn record_crash(&self, boot_id: BootId) -> bool {
+        let mut boots = self.lock_peer_boots();
+        let boot = boots.values_mut().find(|boot| **boot == (boot_id, false));
+        boot.map(|(_, has_crashed)| *has_crashed = true).is_some()
+    }
+
+    fn has_crashed(&self, peer: NodeId) -> bool {
+        self.lock_peer_boots().get(&peer).is_some_and(|&(_, has_crashed)| has_crashed)
+    }
+
     pub(crate) fn record_arrival(&self, sender: NodeId) {
         self.arrival_counts[sender.to_index()].fetch_add(1, Ordering::Relaxed);
     }
@@ -62,9 +90,14 @@ impl GroupTable {
 
 impl NodeTransport {
     /// Makes the node `peer` send a packet, unless one is already awaited. Returns a number that changes whenever a
-    /// packet of that node arrives in any [`PeerLoop`], or `None` if it is not connected or this node is for one group.
+    /// packet of that node arrives in any [`PeerLoop`], or `None` if it is not connected or has crashed, or this node is for
+    /// one group.
     pub fn probe_peer(&self, peer: NodeId) -> Option<u64> {
-        let table = self.bulk_owner.groups.as_ref().filter(|_| self.is_connected(peer))?;
+        let table = self
+            .bulk_owner
+            .groups
+            .as_ref()
+            .filter(|table| self.is_connected(peer) && !table.has_crashed(peer))?;
         self.find_peer_mailbox(0, peer, TrafficClass::Heartbeat)?
             .push_command(Command::ProbeLink(peer.0.into()));
         Some(table.arrival_counts[peer.to_index()].load(Ordering::Relaxed).into())

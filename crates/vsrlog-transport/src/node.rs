@@ -57,6 +57,8 @@ pub struct ReplicaTransportConfig {
     /// Present for a node of a deployment. The only entry of `replica_addresses` is then its own, and it gets its
     /// peers from [`NodeTransport::set_peer_addresses`].
     pub node_id: Option<NodeId>,
+    /// The boot that the [`Watchdog`](crate::Watchdog) of a node with many groups would report.
+    pub node_boot_id: BootId,
     /// Peers with another state machine are rejected. The default is the empty name.
     pub state_machine: StateMachineName,
     /// The UDP address on which replicas and clients are accepted.
@@ -97,6 +99,7 @@ impl ReplicaTransportConfig {
             cluster_id,
             replica_id,
             node_id: None,
+            node_boot_id: BootId(0),
             state_machine: StateMachineName::default(),
             listen_address,
             replica_addresses: replica_addresses.into_iter().map(Into::into).collect(),
@@ -155,7 +158,8 @@ pub enum ReplicaEvent {
     ReplicaRefused(SocketAddr, ConnectionError),
     /// An authenticated replica has shown that this epoch has no member with the local replica's id.
     RemovalNotification(Epoch),
-    /// A [`Watchdog`](crate::Watchdog) reports that the process of this boot has ended.
+    /// A [`Watchdog`](crate::Watchdog) reports that the process of this boot has ended. A node with many groups gets
+    /// it once, and only for the boot of a peer.
     CrashNotice(BootId),
     /// An authenticated replica has refused the local key, because its owner is no member of this epoch.
     KeyRevoked(Epoch),
@@ -234,7 +238,8 @@ impl NodeTransport {
         wakers: &[Waker],
         sink: impl Fn(ReplicaEvent) + Send + Sync + 'static,
     ) -> Result<(Arc<Self>, Vec<PeerLoop>), TransportError> {
-        Self::start_with_groups(config, wakers, Arc::new(sink), Some(Arc::default()))
+        let groups = Arc::new(GroupTable::new(config.node_boot_id));
+        Self::start_with_groups(config, wakers, Arc::new(sink), Some(groups))
     }
 
     /// Without `groups`, the node has only the group `config.cluster_id`, whose events also go to `sink`.
@@ -721,6 +726,11 @@ impl OwnerFactory<'_> {
         let (dial_requests, groups) = (self.dial_requests.clone(), self.groups.clone());
         let (sink, bulk_mailbox) = (sink.clone(), bulk_mailbox.clone());
         let handle_event = move |link, event: LinkEvent<'_>| {
+            if let (LinkEvent::CrashNotice(boot_id), Some(groups)) = (&event, &groups)
+                && !groups.record_crash(*boot_id)
+            {
+                return;
+            }
             if profile == Profile::ClientAcceptor {
                 return sink(convert_client_event(ConnectionId(link), event));
             }

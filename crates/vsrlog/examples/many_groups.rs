@@ -69,6 +69,7 @@ impl Drop for NodeProcess {
 struct Log(LogClient, u64);
 
 fn main() -> Result {
+    vsrlog::server::enable_watchdog();
     let arguments = Arguments::parse();
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
@@ -191,7 +192,9 @@ async fn measure_nodes(arguments: &Arguments) -> Result {
     let mut times = try_join_all(logs.iter_mut().enumerate().map(append_record)).await?;
     times.sort();
     let [half, most, all] = [50, 90, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
-    println!("after a kill: half serve after {half:.0?}, 90% after {most:.0?}, all after {all:.0?}");
+    println!(
+        "after a kill: half serve after {half:.0?}, 90% after {most:.0?}, all after {all:.0?}"
+    );
     drop(killed_node);
     let restart_time = Instant::now();
     nodes.extend(start_nodes(&config_path, &NODE_IDS[..1], group_count)?);
@@ -281,10 +284,11 @@ async fn run_load(logs: Vec<Log>, call_count: usize) -> Result<(Vec<Log>, f64, f
             Ok((log, op_count))
         })
     };
-    let (logs, op_counts): (Vec<_>, Vec<_>) = try_join_all(logs.into_iter().enumerate().map(spawn_caller))
-        .await?
-        .into_iter()
-        .collect::<Result<_>>()?;
+    let (logs, op_counts): (Vec<_>, Vec<_>) =
+        try_join_all(logs.into_iter().enumerate().map(spawn_caller))
+            .await?
+            .into_iter()
+            .collect::<Result<_>>()?;
     let rate = (count_records(&logs) - start_count) as f64 / start_time.elapsed().as_secs_f64();
     Ok((logs, rate, op_counts.iter().sum::<u64>() as f64 / start_time.elapsed().as_secs_f64()))
 }

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use quinn_proto::{ConnectionError as QuicError, Dir, Side, StreamId, VarInt};
 use vsrlog_format::message::PROTOCOL_VERSIONS;
-use vsrlog_format::types::{ClusterId, Epoch};
+use vsrlog_format::types::{BootId, ClusterId, Epoch};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::error::ConnectionError;
@@ -51,6 +51,8 @@ pub(crate) struct PeerHello {
     /// The highest version that both ends have.
     pub(super) protocol_version: u16,
     pub(super) process: Option<ReplicaProcess>,
+    /// It follows `process` between the nodes of a deployment.
+    pub(super) node_boot_id: Option<BootId>,
 }
 
 pub(crate) fn encode_hello(owner: &LinkOwner) -> Vec<u8> {
@@ -87,12 +89,13 @@ pub(crate) fn check_hello(
     if actual != expected {
         return Err(ConnectionError::WrongCluster { expected, actual });
     }
-    let process = ReplicaProcess::read_from_prefix(process).ok().map(|(process, _)| process);
+    let (process, rest) = ReplicaProcess::read_from_prefix(process).ok().unzip();
+    let node_boot_id = rest.and_then(|rest| Some(BootId(u64::from_le_bytes(*rest.first_chunk()?))));
     match owner.process.zip(process).map(|(own, peer)| (own.state_machine, peer.state_machine)) {
         Some((expected, actual)) if expected != actual => {
             Err(ConnectionError::WrongStateMachine { expected, actual })
         }
-        _ => Ok(Some(PeerHello { protocol_version, process })),
+        _ => Ok(Some(PeerHello { protocol_version, process, node_boot_id })),
     }
 }
 
@@ -101,7 +104,9 @@ pub(super) fn send_hello(quic: &mut quinn_proto::Connection, owner: &LinkOwner) 
     if quic.side().is_client() {
         quic.streams().open(Dir::Bi);
     }
-    let _ = quic.send_stream(get_hello_stream()).write(&encode_hello(owner));
+    let mut hello = encode_hello(owner);
+    hello.extend(owner.groups.iter().flat_map(|groups| groups.own_boot_id.0.to_le_bytes()));
+    let _ = quic.send_stream(get_hello_stream()).write(&hello);
 }
 
 /// Appends to `received`, and returns the hello once it is complete and matches.
@@ -111,7 +116,8 @@ fn receive_hello(
     owner: &LinkOwner,
     is_replica: bool,
 ) -> Result<Option<PeerHello>, ConnectionError> {
-    let size = HELLO_SIZE + if is_replica { size_of::<ReplicaProcess>() } else { 0 };
+    let boot_id_size = if owner.groups.is_some() { size_of::<BootId>() } else { 0 };
+    let size = HELLO_SIZE + if is_replica { size_of::<ReplicaProcess>() + boot_id_size } else { 0 };
     quic.streams().accept(Dir::Bi);
     if let Ok(mut chunks) = quic.recv_stream(get_hello_stream()).read(true) {
         while received.len() < size

@@ -1,13 +1,14 @@
 //! Detects the failure of another node once for all groups, whose own heartbeats are too rare to do it in time.
 //!
-//! Any packet of a node shows that it runs, and a probe elicits one. A wrong suspicion costs view changes and no
+//! Any packet of a node shows that it runs, and a probe elicits one. Its watchdog reports a crash at once. A wrong suspicion costs view changes and no
 //! safety, and it doubles the timeout for that node.
 //!
 //! Only so many groups are told at a time, so that their elections finish instead of all timing out together. An
 //! election needs several nodes, so each tells its groups in the same order. See `journal/node-runtime.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use vsrlog_format::route::NodeId;
@@ -16,7 +17,7 @@ use vsrlog_transport::NodeTransport;
 
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
-use crate::runtime::LoopTask;
+use crate::runtime::{LoopTask, LoopWaker};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// Silence is counted in probes and not in time, so a pause of this node is not taken for one of the others.
@@ -35,6 +36,20 @@ pub(super) type GroupList = Arc<Mutex<BTreeMap<ClusterId, Weak<ProtocolRunner>>>
 pub(super) struct ElectionPermit {
     pub(super) failed_node: NodeId,
     _token: Arc<()>,
+}
+
+/// Makes the detector examine the nodes now, because one has crashed.
+#[derive(Default)]
+pub(super) struct CrashSignal {
+    is_raised: AtomicBool,
+    pub(super) waker: OnceLock<LoopWaker>,
+}
+
+impl CrashSignal {
+    pub(super) fn raise_signal(&self) {
+        self.is_raised.store(true, Ordering::SeqCst);
+        self.waker.get().inspect(|waker| waker.wake_task());
+    }
 }
 
 /// What the probes have shown about one node.
@@ -115,6 +130,7 @@ pub(super) struct FailureDetector {
     max_timeout: Duration,
     elections: ElectionQueue,
     probe_time: Instant,
+    crash_signal: Arc<CrashSignal>,
     /// An event loop must not log, so another task logs the nodes that this receives.
     failure_log: crossbeam_channel::Sender<NodeId>,
 }
@@ -125,6 +141,7 @@ impl FailureDetector {
         transport: Arc<NodeTransport>,
         groups: GroupList,
         max_timeout: Duration,
+        crash_signal: Arc<CrashSignal>,
         failure_log: crossbeam_channel::Sender<NodeId>,
     ) -> Self {
         Self {
@@ -134,6 +151,7 @@ impl FailureDetector {
             max_timeout,
             elections: ElectionQueue::default(),
             probe_time: Instant::now(),
+            crash_signal,
             failure_log,
         }
     }
@@ -143,7 +161,7 @@ impl LoopTask for FailureDetector {
     fn run_step(&mut self) {
         let (groups, now) =
             (self.groups.lock().unwrap_or_else(PoisonError::into_inner), Instant::now());
-        if now >= self.probe_time {
+        if self.crash_signal.is_raised.swap(false, Ordering::SeqCst) || now >= self.probe_time {
             self.probe_time = now + PROBE_INTERVAL;
             for peer in self.transport.list_connected_peers() {
                 self.peers.entry(peer).or_insert_with(|| PeerMonitor::new(self.max_timeout));

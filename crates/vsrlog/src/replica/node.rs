@@ -8,11 +8,11 @@ use vsrlog_executor::state_machine::StateMachine;
 use vsrlog_format::route::NodeId;
 use vsrlog_format::types::{ReplicaId, StateMachineName};
 use vsrlog_transport::{
-    Counters, NodeTransport, PeerLoop, ReplicaTransport, ReplicaTransportConfig,
-    TransportStatistics, Waker,
+    BootSecret, Counters, NodeTransport, PeerLoop, ReplicaEvent, ReplicaTransport,
+    ReplicaTransportConfig, TransportStatistics, Waker,
 };
 
-use super::failure_detector::{FailureDetector, GroupList};
+use super::failure_detector::{CrashSignal, FailureDetector, GroupList};
 use super::lifecycle::Lifecycle;
 use super::member_nodes::MemberNodes;
 use super::memory_plan::{MemoryPlan, find_memory_limit, release_memory_near_limit};
@@ -86,13 +86,16 @@ impl Node {
         // Each replica logs why the directory is unusable.
         let _ = remove_obsolete_files(&config.storage.runtime_directory);
         let memory_limit = find_memory_limit(config);
-        let (transport, loops) = bind_port(config, id, &lifecycle, memory_limit)?;
+        let boot_secret = BootSecret(crate::random::generate_unique_number().to_le_bytes());
+        let crash_signal = Arc::<CrashSignal>::default();
+        let (transport, loops) =
+            bind_port(config, id, &lifecycle, memory_limit, boot_secret, &crash_signal)?;
         let threads = NodeThreads::start(thread_id, Tenancy::ManyGroups)?;
         let (tasks, peers) = (TaskGroup::new(&lifecycle, &threads), NodePeers::default());
         let event_loops = start_event_loops(loops, &lifecycle)?;
         let (leased_peers, dialing_transport) = (peers.clone(), Arc::clone(&transport));
         tasks.spawn_task(Role::Peers, async move |lifecycle| {
-            leased_peers.follow_leases(&lifecycle, id, &dialing_transport).await;
+            leased_peers.follow_leases(&lifecycle, id, boot_secret, &dialing_transport).await;
             Ok(())
         });
         let flushed_disk = disk.clone();
@@ -102,10 +105,12 @@ impl Node {
         });
         let (groups, (failure_log, failed_nodes)) =
             (GroupList::default(), crossbeam_channel::bounded(MAX_LOGGED_FAILURE_COUNT));
-        event_loops[0].create_waker().attach_task(FailureDetector::new(
+        let detector_waker = crash_signal.waker.get_or_init(|| event_loops[0].create_waker());
+        detector_waker.attach_task(FailureDetector::new(
             Arc::clone(&transport),
             Arc::clone(&groups),
             Duration::from_millis(config.protocol.suspicion_timeout_ms),
+            Arc::clone(&crash_signal),
             failure_log,
         ));
         let transport_counters = transport.get_counters();
@@ -292,6 +297,8 @@ fn bind_port(
     id: NodeId,
     lifecycle: &Arc<Lifecycle>,
     memory_limit: Option<u64>,
+    boot_secret: BootSecret,
+    crash_signal: &Arc<CrashSignal>,
 ) -> Result<(Arc<NodeTransport>, impl Iterator<Item = (EventLoop, PeerLoop)> + use<>), ReplicaError>
 {
     let entry = config.get_node(id)?;
@@ -316,8 +323,12 @@ fn bind_port(
     transport_config.state_machine = StateMachineName::new(PROGRAM_NAME);
     transport_config.network.heartbeat_buffer_size = HEARTBEAT_BUFFER_BYTES;
     let wakers: Vec<_> = (0..EVENT_LOOP_COUNT).map(|_| Waker::new()).collect::<Result<_, _>>()?;
-    let lifecycle = Arc::clone(lifecycle);
+    transport_config.node_boot_id = boot_secret.compute_boot_id();
+    let (lifecycle, crash_signal) = (Arc::clone(lifecycle), Arc::clone(crash_signal));
     let (transport, peer_loops) = NodeTransport::start(transport_config, &wakers, move |event| {
+        if let ReplicaEvent::CrashNotice(_) = event {
+            crash_signal.raise_signal();
+        }
         handle_node_event(&lifecycle, &event)
     })?;
     Ok((transport, wakers.into_iter().map(EventLoop::new).zip(peer_loops)))

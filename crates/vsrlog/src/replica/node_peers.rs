@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::Duration;
 
 use vsrlog_format::route::NodeId;
-use vsrlog_transport::NodeTransport;
+use vsrlog_transport::{BootSecret, NodeTransport, Watchdog};
 
 use super::lifecycle::Lifecycle;
 use crate::peer_addresses::Resolver;
@@ -44,15 +44,23 @@ impl NodePeers {
         names
     }
 
-    /// Makes `transport` dial the leased nodes other than `own_id`, until `lifecycle` stops.
+    /// Makes `transport` dial the leased nodes other than `own_id`, and a watchdog report a crash to them, until
+    /// `lifecycle` stops.
     pub(super) async fn follow_leases(
         &self,
         lifecycle: &Lifecycle,
         own_id: NodeId,
+        secret: BootSecret,
         transport: &NodeTransport,
     ) {
         let (resolver, mut dialed) =
             (Resolver::default(), BTreeMap::<NodeId, Vec<SocketAddr>>::new());
+        let log_watchdog_error = |error| {
+            tracing::warn!(
+                "the watchdog has failed, so peers notice a crash by their probes: {error}"
+            )
+        };
+        let mut watchdog = Watchdog::start(secret).map_err(log_watchdog_error).ok().flatten();
         while lifecycle.wait_for_poll(POLL_INTERVAL).await {
             let mut names = self.list_names();
             names.remove(&own_id);
@@ -72,6 +80,10 @@ impl NodePeers {
                         Err(error) => tracing::error!(peer = peer.0, "cannot dial: {error}"),
                     }
                 }
+            }
+            if let Some(watchdog) = &mut watchdog {
+                let addresses = dialed.values().flatten().copied().collect();
+                watchdog.set_addresses(addresses).unwrap_or_else(log_watchdog_error);
             }
             if let Err(error) = transport.process_dial_requests(|_| true) {
                 tracing::error!("cannot dial a node that requested it: {error}");
