@@ -161,6 +161,7 @@ impl Replica {
         if heartbeat.is_urgent {
             self.ticks.require_ticks_until(self.get_now() + self.peers.get_idle_interval());
         }
+        self.join_round(heartbeat);
         self.consensus.learn_commit(heartbeat.commit);
         self.resumption.record_heartbeat(sender, heartbeat);
         self.log_time.record_time_reset_count(&mut self.clock, heartbeat.time_reset_count);

@@ -372,7 +372,7 @@ impl Replica {
     }
 
     /// Causes come before their effects.
-    fn find_wait_reason(&self) -> Option<WaitReason> {
+    pub(super) fn find_wait_reason(&self) -> Option<WaitReason> {
         // Only this reason shows that the membership is a placeholder.
         if self.epochs.is_joining {
             return Some(WaitReason::Membership);

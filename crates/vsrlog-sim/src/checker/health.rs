@@ -58,6 +58,8 @@ struct ReplicaRecord {
 pub(crate) struct HealthChecker {
     health_timeout: Duration,
     slack: Duration,
+    /// The longest sleep of an idle replica, and the most that it sleeps between two probes.
+    sleep_times: (Duration, Duration),
     replicas: [ReplicaRecord; MAX_REPLICA_COUNT],
     views: BTreeMap<View, ViewProgress>,
     /// Timeouts measure true time only while no monotonic clock has been wrong.
@@ -67,7 +69,10 @@ pub(crate) struct HealthChecker {
 impl HealthChecker {
     pub(crate) fn new(config: &ProtocolConfig) -> Self {
         let timeout_ms = 5 * config.lag_timeout_ms.max(config.suspicion_timeout_ms);
+        let sleep_ms = 4 * config.suspicion_timeout_ms * u64::from(config.sleeps_when_idle);
+        let round_count = (3 * timeout_ms).div_ceil(2 * config.suspicion_timeout_ms);
         Self {
+            sleep_times: [sleep_ms, sleep_ms * round_count].map(Duration::from_millis).into(),
             health_timeout: Duration::from_millis(timeout_ms),
             slack: Duration::from_millis(config.heartbeat_interval_ms) * SLACK_TICKS,
             replicas: Default::default(),
@@ -132,7 +137,8 @@ impl HealthChecker {
             // An idle stage is probed after half a timeout.
             let age = compute_age(record.stalled_since[stage as usize]);
             assert!(
-                !status.is_ready() || age <= self.health_timeout * 3 / 2 + self.slack,
+                !status.is_ready()
+                    || age <= self.health_timeout * 3 / 2 + self.slack + self.sleep_times.1,
                 "{name} is ready, although its {stage:?} stage has been stalled for {age:?}"
             );
         }
@@ -148,7 +154,8 @@ impl HealthChecker {
             return;
         }
         let (name, record) = (Node::from(status.id), &self.replicas[status.id.to_index()]);
-        let (silence, max_age) = (now - record.heard_at, self.health_timeout + self.slack);
+        let max_age = self.health_timeout + self.slack + self.sleep_times.0 * 2;
+        let silence = now - record.heard_at;
         assert!(silence <= max_age, "{name} is ready, although it heard nothing for {silence:?}");
         let time = Instant(now.0.saturating_sub(max_age.as_nanos() as u64)).max(record.booted_at);
         // A replica may have measured itself against the primary of an earlier view.

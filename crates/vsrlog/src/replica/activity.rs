@@ -10,6 +10,18 @@ const WINDOW: Duration = Duration::from_secs(1);
 /// requests are large. The writer then prepares the next file itself.
 const MIN_BUSY_OP_COUNT: u64 = 32;
 
+/// A sleeping group stays awake for less than this when it probes its disk.
+const MAX_AWAKE_TIME: Duration = Duration::from_secs(5);
+
+/// How much a group does. Its workers poll the more rarely, the less that is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Activity {
+    /// Its protocol sleeps between rounds of heartbeats, which it does only while it is ready.
+    Sleeping,
+    Quiet,
+    Busy,
+}
+
 /// The timers of quiet groups expire only this often, so that they share wake-ups, and their heartbeats share packets.
 pub(super) const QUIET_SLOT: Duration = Duration::from_millis(10);
 /// Without requests only ticks are due, so a slot may last this share of their interval.
@@ -35,6 +47,9 @@ pub(super) struct ActivityMeter {
     /// The last change of the progress, and its result.
     last_change: (Instant, LogProgress),
     busy_end_time: Instant,
+    /// The last step before or after which the protocol slept.
+    sleep_time: Option<Instant>,
+    was_sleeping: bool,
 }
 
 impl ActivityMeter {
@@ -43,6 +58,8 @@ impl ActivityMeter {
             window_start: (now, progress),
             last_change: (now, progress),
             busy_end_time: now + WINDOW,
+            sleep_time: None,
+            was_sleeping: false,
         }
     }
 
@@ -62,6 +79,14 @@ impl ActivityMeter {
             self.last_change = (now, progress);
         }
         now >= self.busy_end_time
+    }
+
+    /// Records whether the protocol `is_sleeping` after a step, and returns whether it does that most of the time.
+    pub(super) fn record_sleep(&mut self, is_sleeping: bool, now: Instant) -> bool {
+        if std::mem::replace(&mut self.was_sleeping, is_sleeping) || is_sleeping {
+            self.sleep_time = Some(now);
+        }
+        self.sleep_time.is_some_and(|time| now < time + MAX_AWAKE_TIME)
     }
 
     pub(super) fn has_recent_progress(&self, now: Instant) -> bool {

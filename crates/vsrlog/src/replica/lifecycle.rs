@@ -5,7 +5,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -19,13 +19,14 @@ use vsrlog_storage::StorageError;
 use vsrlog_transport::{ConnectionError, ReplicaEvent};
 
 use super::ReplicaError;
-use super::activity::round_up_to_slot;
+use super::activity::{Activity, round_up_to_slot};
 use super::metrics::Latencies;
 use crate::runtime::{LoopWaker, timeout_at};
 use crate::stages::StageRecorder;
 
 /// The shortest interval between the polls of a [quiet](super::activity) replica's workers.
 const QUIET_POLL_INTERVAL: Duration = Duration::from_secs(5);
+const SLEEPING_POLL_INTERVAL: Duration = Duration::from_secs(60);
 /// Such polls share their wake-ups.
 const QUIET_POLL_SLOT: Duration = Duration::from_millis(100);
 
@@ -36,7 +37,8 @@ pub(super) struct Lifecycle {
     /// Names the group in the log of a node with many.
     pub(super) span: tracing::Span,
     data_directory: PathBuf,
-    is_quiet: AtomicBool,
+    /// An [`Activity`].
+    activity: AtomicU8,
     /// The protocol thread hands over if it must, and then requests the stop.
     is_shutting_down: AtomicBool,
     is_stopping: AtomicBool,
@@ -67,7 +69,7 @@ impl Lifecycle {
             stages: StageRecorder::new(replica),
             span: tracing::Span::none(),
             data_directory,
-            is_quiet: AtomicBool::new(false),
+            activity: AtomicU8::new(Activity::Busy as u8),
             is_shutting_down: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             is_replacement: AtomicBool::new(false),
@@ -165,26 +167,25 @@ impl Lifecycle {
         self.stop_receiver.recv_timeout(duration).is_err_and(|error| error.is_timeout())
     }
 
-    pub(super) fn set_quiet(&self, is_quiet: bool) {
-        if self.is_quiet.load(Ordering::Relaxed) != is_quiet {
-            self.is_quiet.store(is_quiet, Ordering::SeqCst);
+    pub(super) fn set_activity(&self, activity: Activity) {
+        if self.activity.load(Ordering::Relaxed) != activity as u8 {
+            self.activity.store(activity as u8, Ordering::SeqCst);
             self.poll_signal.notify_waiters();
         }
     }
 
     pub(super) fn is_quiet(&self) -> bool {
-        self.is_quiet.load(Ordering::SeqCst)
+        self.activity.load(Ordering::SeqCst) != Activity::Busy as u8
     }
 
     /// Returns when the next poll is due: after `interval`, or later while the replica is quiet.
     pub(super) fn compute_poll_time(&self, interval: Duration) -> Instant {
-        match self.is_quiet() {
-            true => round_up_to_slot(
-                Instant::now() + interval.max(QUIET_POLL_INTERVAL),
-                QUIET_POLL_SLOT,
-            ),
-            false => Instant::now() + interval,
-        }
+        let min_interval = match self.activity.load(Ordering::SeqCst) {
+            activity if activity == Activity::Sleeping as u8 => SLEEPING_POLL_INTERVAL,
+            activity if activity == Activity::Quiet as u8 => QUIET_POLL_INTERVAL,
+            _ => return Instant::now() + interval,
+        };
+        round_up_to_slot(Instant::now() + interval.max(min_interval), QUIET_POLL_SLOT)
     }
 
     /// Like [`Self::sleep_while_running`], for a task that polls every `interval`. It holds no thread.

@@ -131,6 +131,7 @@ impl<'a> StartContext<'a> {
         if protocol_config.checks_replay {
             protocol_config.executable_id = *validator_id::EXECUTABLE_CHECKSUM;
         }
+        protocol_config.sleeps_when_idle = tenancy == Tenancy::ManyGroups;
         config.storage.apply_to(&mut protocol_config);
         protocol_config.history_budget_bytes =
             config.archive.as_ref().map(|config| config.local_budget_mib << 20);

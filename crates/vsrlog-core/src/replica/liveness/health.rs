@@ -240,7 +240,12 @@ impl<'a> StepContext<'a> {
     }
 
     fn is_within(&self, time: Option<Instant>, max_age: Duration) -> bool {
-        time.is_some_and(|time| self.get_machine_now() - time < max_age)
+        // A tick evaluates the heartbeats of the previous round, and its result stands until the next.
+        let sleep_time = match self.clock.has_slept_within(self.peers.get_timeout()) {
+            true => self.config.get_max_sleep_time() * 2,
+            false => Duration::ZERO,
+        };
+        time.is_some_and(|time| self.get_machine_now() - time < max_age + sleep_time)
     }
 
     /// Returns `lag_timeout_ms`, plus the age that the heartbeat of a linked peer may have.
