@@ -27,6 +27,8 @@ const START_THREAD_COUNT: usize = 8;
 /// A group's heartbeats are frequent for 16 suspicion timeouts after its last request, and its ticks for as many again.
 const SETTLING_TIMEOUT_COUNT: u64 = 34;
 const MEASURING_TIME: Duration = Duration::from_secs(5);
+/// Sleeping groups poll their files once a minute, and probe their disks about as often.
+const IDLE_MEASURING_TIME: Duration = Duration::from_secs(60);
 const CLOCK_TICKS_PER_S: f64 = 100.0;
 const RECORD_BYTES: usize = 64;
 
@@ -213,7 +215,7 @@ async fn measure_idle_nodes(config: &Config, nodes: &[NodeProcess]) -> Result {
     let core_counts = measure_cores(nodes, tokio::time::sleep(MEASURING_TIME)).await?.1;
     println!("soon after a request to each group: {core_counts:.2?} cores");
     tokio::time::sleep(settling_time.saturating_sub(MEASURING_TIME)).await;
-    let core_counts = measure_cores(nodes, tokio::time::sleep(MEASURING_TIME)).await?.1;
+    let core_counts = measure_cores(nodes, tokio::time::sleep(IDLE_MEASURING_TIME)).await?.1;
     for ((NodeProcess(child), replica), core_count) in
         nodes.iter().zip(&config.nodes).zip(core_counts)
     {
