@@ -24,6 +24,16 @@ pub fn read_resident_bytes() -> Option<u64> {
     Some(Process::myself().and_then(|process| process.statm()).ok()?.resident * procfs::page_size())
 }
 
+/// Returns the free pages of the C library's allocator to the kernel, which it otherwise does only at the end of a heap.
+pub fn trim_system_heap() {
+    #[cfg(target_env = "gnu")]
+    #[expect(unsafe_code, reason = "no safe wrapper exists for `malloc_trim`")]
+    // SAFETY: `malloc_trim` is thread-safe, and has no precondition.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 /// The directories of a control group and of its visible ancestors, each of which can have a limit.
 #[derive(Default)]
 pub(crate) struct Controller(Vec<PathBuf>);

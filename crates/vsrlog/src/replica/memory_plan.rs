@@ -2,13 +2,15 @@
 //! the figures.
 
 use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 use vsrlog_core::ProtocolConfig;
 use vsrlog_executor::state_machine::StateMachine;
 use vsrlog_format::entry::MAX_PAYLOAD_SIZE;
 use vsrlog_format::memory::MemoryBudget;
 use vsrlog_format::types::ReplicaId;
-use vsrlog_transport::{NetworkOptions, read_memory_limit, read_resident_bytes};
+use vsrlog_transport::{NetworkOptions, read_memory_limit, read_resident_bytes, trim_system_heap};
 
 /// The program, stacks, queues, connections and the segments that a checkpoint is writing.
 const BASE_BYTES: u64 = 256 << 20;
@@ -16,6 +18,10 @@ const BASE_BYTES: u64 = 256 << 20;
 const MAX_CHUNK_COPY_BYTES: u64 = 128 << 20;
 /// Corresponds to a checkpoint interval of 4 MiB. Below it, one member could stall the cluster with checkpoints.
 const MIN_UNSAVED_BYTES: u64 = 24 << 20;
+
+const IDLE_RELEASE_INTERVAL: Duration = Duration::from_secs(20);
+/// A release locks the allocator's heaps, and its pages must be faulted in again, so a busier node omits it.
+const MAX_IDLE_CORE_COUNT: f64 = 0.4;
 
 static RELEASE_HOOK: OnceLock<fn()> = OnceLock::new();
 
@@ -26,7 +32,7 @@ pub fn find_memory_limit(config: &crate::Config) -> Option<u64> {
 }
 
 /// Sets the function that makes the global allocator return its free memory to the kernel. Replicas call it on a
-/// background thread while the process is near their memory limit. Only the first call has an effect.
+/// background thread while the process is near their memory limit, and so does an idle node. Only the first call has an effect.
 pub fn set_memory_release_hook(hook: fn()) {
     RELEASE_HOOK.get_or_init(|| hook);
 }
@@ -37,6 +43,31 @@ pub(super) fn release_memory_near_limit(limit_bytes: u64) {
         && read_resident_bytes().is_some_and(|bytes| bytes > limit_bytes / 8 * 7)
     {
         release_memory();
+    }
+}
+
+/// Makes an idle node return the memory that bursts of its groups have left in the allocator.
+pub(super) struct IdleRelease {
+    /// The start of the current interval, and the processor time of the process then.
+    start: (Instant, Duration),
+}
+
+impl IdleRelease {
+    pub(super) fn new() -> Self {
+        let processor_time = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+        Self { start: (Instant::now(), processor_time) }
+    }
+
+    pub(super) fn release_memory_if_due(&mut self) {
+        let duration = self.start.0.elapsed();
+        if duration >= IDLE_RELEASE_INTERVAL {
+            let (_, previous_time) = std::mem::replace(self, Self::new()).start;
+            if self.start.1.saturating_sub(previous_time).div_duration_f64(duration)
+                < MAX_IDLE_CORE_COUNT
+            {
+                RELEASE_HOOK.get().copied().unwrap_or(trim_system_heap)();
+            }
+        }
     }
 }
 

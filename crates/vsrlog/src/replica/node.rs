@@ -15,7 +15,7 @@ use vsrlog_transport::{
 use super::failure_detector::{CrashSignal, FailureDetector, GroupList};
 use super::lifecycle::Lifecycle;
 use super::member_nodes::MemberNodes;
-use super::memory_plan::{MemoryPlan, find_memory_limit, release_memory_near_limit};
+use super::memory_plan::{IdleRelease, MemoryPlan, find_memory_limit, release_memory_near_limit};
 use super::network::{
     Attachment, NodeOwnership, configure_transport, handle_node_event, load_credentials,
     start_event_loops,
@@ -125,7 +125,9 @@ impl Node {
         let state = Arc::new(Mutex::new(Some(running_node)));
         let (monitor, monitored_state) = (TaskGroup::new(&lifecycle, &threads), Arc::clone(&state));
         monitor.spawn_task(Role::Monitor, async move |lifecycle| {
+            let mut idle_release = IdleRelease::new();
             while lifecycle.wait_for_poll(MONITOR_INTERVAL).await {
+                idle_release.release_memory_if_due();
                 memory_limit.into_iter().for_each(release_memory_near_limit);
                 for peer in failed_nodes.try_iter().take(failed_nodes.len()) {
                     tracing::warn!(

@@ -73,7 +73,7 @@ impl Role {
                 .then_some(vsrlog_value::STATE_STACK_BYTES),
             max_active_count,
             stall_timeout: Duration::from_millis(stall_timeout_ms),
-            idle_timeout: Duration::from_secs(10),
+            idle_timeout: Duration::from_secs(2),
         }
     }
 }
