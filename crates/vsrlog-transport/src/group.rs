@@ -263,3 +263,22 @@ impl Drop for ReplicaTransport {
         self.close_group();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn crash_of_a_peer_counts_once_and_until_its_next_boot_connects() {
+        let (table, peer) = (GroupTable::new(BootId(1)), NodeId(7));
+        table.record_boot(peer, BootId(2));
+        assert!(!table.record_crash(BootId(3)) && !table.has_crashed(peer));
+        assert_eq!([(); 2].map(|()| table.record_crash(BootId(2))), [true, false]);
+
+        // A handshake of the ended boot may still complete.
+        table.record_boot(peer, BootId(2));
+        assert!(table.has_crashed(peer));
+        table.record_boot(peer, BootId(3));
+        assert!(!table.record_crash(BootId(2)) && !table.has_crashed(peer));
+    }
+}

@@ -418,7 +418,7 @@ impl NodeTransport {
         let requested_address = EncodedAddress::encode_address(own_address);
         let (mailbox, bulk_owner) = (self.bulk_dialer.mailbox.clone(), self.bulk_owner.clone());
         let owner = Arc::new(LinkOwner {
-            groups: None,
+            groups: self.bulk_owner.groups.clone(),
             group_name: None,
             uplink: Default::default(),
             awaits_first_view: Arc::default(),
