@@ -57,3 +57,4 @@ reached less than half as much, so the gains in throughput are not attributable 
 | Records/s of 48 busy groups, and of one | 368,000 and 1,183,000 | 831,000 and 2,581,000 | Equal, **missed** |
 
 The time after a kill includes one append to each group, which alone takes 180 ms for 1,000 groups at 5,600 commits/s. It and the throughput of 48 groups probably need the shared journal, because each group syncs its own files.
+[That journal](shared-journal.md) and [sleep](sleeping-groups.md) have the later figures.
