@@ -44,6 +44,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The state of {{ $labels.instance }} takes over 90% of the memory that it may use."
+      - alert: VsrlogSessionsAlmostFull
+        expr: vsrlog_sessions > 0.9 * vsrlog_sessions_limit
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The primary {{ $labels.instance }} has over 90% of max_sessions."
+      - alert: FernhollowTableAlmostFull
+        expr: >-
+          label_replace(fernhollow_accounts > 0.9 * fernhollow_accounts_limit, "table", "accounts", "", "")
+          or label_replace(fernhollow_holds > 0.9 * fernhollow_holds_limit, "table", "holds", "", "")
+          or label_replace(fernhollow_references > 0.9 * fernhollow_references_limit, "table", "references", "", "")
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The ledger on {{ $labels.instance }} has over 90% of its limit of {{ $labels.table }}."
+      - alert: FernhollowDeclinesAtLimit
+        expr: increase(fernhollow_transfers_total{result=~"(hold|reference|memory)_limit_reached"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The ledger on {{ $labels.instance }} declines transfers with {{ $labels.result }}."
+      - alert: FernhollowShortIdWindow
+        expr: fernhollow_id_window_seconds < 600
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The ledger on {{ $labels.instance }} accepts only ids of the last {{ $value | humanizeDuration }}."
       - alert: VsrlogDiskFilling
         expr: vsrlog_disk_time_until_full_seconds < 6 * 3600
         for: 15m

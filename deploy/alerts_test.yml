@@ -142,3 +142,30 @@ tests:
       - {series: 'vsrlog_outvoted_peers{job="vsrlog",instance="a"}', values: 1x90}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="VsrlogDiverged",alertstate="firing"})', eval_time: 70m, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'vsrlog_sessions{job="vsrlog",instance="a"}', values: 95x90}
+      - {series: 'vsrlog_sessions_limit{job="vsrlog",instance="a"}', values: 100x90}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="VsrlogSessionsAlmostFull",alertstate="firing"})', eval_time: 70m, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'fernhollow_accounts{job="vsrlog",instance="a"}', values: 95x90}
+      - {series: 'fernhollow_accounts_limit{job="vsrlog",instance="a"}', values: 100x90}
+      - {series: 'fernhollow_holds{job="vsrlog",instance="a"}', values: 5x90}
+      - {series: 'fernhollow_holds_limit{job="vsrlog",instance="a"}', values: 100x90}
+      - {series: 'fernhollow_references{job="vsrlog",instance="a"}', values: 95x90}
+      - {series: 'fernhollow_references_limit{job="vsrlog",instance="a"}', values: 100x90}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="FernhollowTableAlmostFull",alertstate="firing"})', eval_time: 70m, exp_samples: [{value: 2}]}
+  - interval: 1m
+    input_series:
+      - {series: 'fernhollow_transfers_total{job="vsrlog",instance="a",result="hold_limit_reached"}', values: 0+1x90}
+      - {series: 'fernhollow_transfers_total{job="vsrlog",instance="a",result="ok"}', values: 0+9x90}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="FernhollowDeclinesAtLimit",alertstate="firing"})', eval_time: 70m, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'fernhollow_id_window_seconds{job="vsrlog",instance="a"}', values: 20x90}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="FernhollowShortIdWindow",alertstate="firing"})', eval_time: 70m, exp_samples: [{value: 1}]}

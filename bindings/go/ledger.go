@@ -106,6 +106,12 @@ func (ledger *LedgerClient) ListHolds(ctx context.Context, accountID, afterID Ui
 	return runCall(ctx, ledger.session, operationListHolds, args, viewBytes([]Uint128{accountID, afterID}), decodeItems[Hold])
 }
 
+// FindHoldRelease reads the post, the void or the expiry that has ended a hold. It is not found if the hold is open or
+// has never existed.
+func (ledger *LedgerClient) FindHoldRelease(ctx context.Context, id Uint128) (TransferState, error) {
+	return runCall(ctx, ledger.session, operationFindHoldRelease, arguments{}, viewBytes([]Uint128{id}), decodeItem[TransferState])
+}
+
 // LookupReferences reads the id of the transfer that has each unique reference in the ledger ledgerID. A reference
 // that is not remembered yields nil.
 func (ledger *LedgerClient) LookupReferences(ctx context.Context, ledgerID uint32, references []Uint128) (BatchReply[*Uint128], error) {
@@ -125,12 +131,33 @@ func (ledger *LedgerClient) FindPositionAtTime(ctx context.Context, timestampNs 
 
 // ExportTransfers returns the decided transfers from a position on. Each id appears once, with its first result.
 func (ledger *LedgerClient) ExportTransfers(from Position) *Subscription[TransferState] {
-	return openSubscription(ledger.session, operationExportTransfers, arguments{Position: from}, decodeItems[TransferState])
+	return openSubscription(ledger.session, operationExportTransfers, arguments{Position: from}, nil, decodeItems[TransferState])
+}
+
+// ExportTransfersUntil is like ExportTransfers, but ends with the transfers of lastOp.
+func (ledger *LedgerClient) ExportTransfersUntil(from Position, lastOp uint64) *Subscription[TransferState] {
+	return openSubscription(ledger.session, operationExportTransfers, arguments{Position: from}, viewBytes([]uint64{lastOp}), decodeItems[TransferState])
 }
 
 // ExportIncompleteTransfers is like ExportTransfers, but also returns what remains of the ops from which release
 // 0.1.0 may have discarded transfers.
 func (ledger *LedgerClient) ExportIncompleteTransfers(from Position) *Subscription[TransferState] {
 	args := arguments{Position: from, Flags: argumentsAllowIncomplete}
-	return openSubscription(ledger.session, operationExportTransfers, args, decodeItems[TransferState])
+	return openSubscription(ledger.session, operationExportTransfers, args, nil, decodeItems[TransferState])
+}
+
+// FindOpBeforeTime returns the op after which the accounts had their totals of a time in Unix nanoseconds.
+func (ledger *LedgerClient) FindOpBeforeTime(ctx context.Context, timestampNs uint64) (uint64, error) {
+	position, err := runCall(ctx, ledger.session, operationFindOpBeforeTime, arguments{TimestampNs: timestampNs}, nil, decodePosition)
+	return position.Op, err
+}
+
+// GetTrialBalance adds up all accounts of each ledger, exactly after op.
+func (ledger *LedgerClient) GetTrialBalance(ctx context.Context, op uint64) ([]LedgerTotals, error) {
+	return runCall(ctx, ledger.session, operationGetTrialBalance, arguments{Position: Position{Op: op}}, nil, decodeItems[LedgerTotals])
+}
+
+// ExportAccounts returns all accounts in the order of their creation, with their totals exactly after op.
+func (ledger *LedgerClient) ExportAccounts(op uint64) *Subscription[AccountState] {
+	return openSubscription(ledger.session, operationExportAccounts, arguments{Position: Position{Op: op}}, nil, decodeItems[AccountState])
 }

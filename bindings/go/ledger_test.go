@@ -82,11 +82,12 @@ func TestHoldsReferencesAndControls(t *testing.T) {
 		{ID: ids[3], DebitAccountID: customer, CreditAccountID: bank, Amount: 21, Ledger: 7},
 	}))
 	assertEqual(t, first.Results, []TransferOutcome{{}, {}, {Result: TransferResultDuplicateReference}, {Result: TransferResultExceedsCredits}})
+	expiryTimeNs := unwrapResult(ledger.LookupTransfers(ctx, ids[1:2])).Results[0].TimestampNs + 3600e9
 	assertEqual(t, unwrapResult(ledger.LookupHolds(ctx, ids[:2])).Results, []*Hold{
-		nil, {ID: hold.ID, DebitAccountID: customer, CreditAccountID: bank, RemainingAmount: 80, Ledger: 7, Code: 9},
+		nil, {ID: hold.ID, DebitAccountID: customer, CreditAccountID: bank, RemainingAmount: 80, Ledger: 7, Code: 9, ExpiryTimeNs: expiryTimeNs},
 	})
 	assertEqual(t, unwrapResult(ledger.ListHolds(ctx, customer, Uint128{}, 10)), []Hold{
-		{ID: hold.ID, DebitAccountID: customer, CreditAccountID: bank, RemainingAmount: 80, Ledger: 7, Code: 9},
+		{ID: hold.ID, DebitAccountID: customer, CreditAccountID: bank, RemainingAmount: 80, Ledger: 7, Code: 9, ExpiryTimeNs: expiryTimeNs},
 	})
 	assertEqual(t, len(unwrapResult(ledger.ListHolds(ctx, customer, hold.ID, 10))), 0)
 	assertEqual(t, unwrapResult(ledger.LookupReferences(ctx, 7, []Uint128{reference, bank})).Results, []*Uint128{&hold.ID, nil})
@@ -95,6 +96,7 @@ func TestHoldsReferencesAndControls(t *testing.T) {
 	assertEqual(t, unwrapResult(ledger.CreateTransfers(ctx, []Transfer{post})).Results, []TransferOutcome{{Amount: 80}})
 	states := unwrapResult(ledger.LookupTransfers(ctx, []Uint128{hold.ID, post.ID, ids[6]})).Results
 	assertEqual(t, states[0].Transfer, hold)
+	assertEqual(t, unwrapResult(ledger.FindHoldRelease(ctx, hold.ID)), states[1])
 	assertEqual(t, states[1].Amounts, Amounts{Posted: 80, Released: 80})
 	assertEqual(t, states[2], TransferState{Presence: PresenceNotFound, Result: TransferResultUnknown})
 	past := unwrapResult(ledger.LookupAccountsAt(ctx, first.Op, []Uint128{customer})).Results[0]
@@ -190,4 +192,55 @@ func TestUint128KeepsAllBits(t *testing.T) {
 	for _, text := range []string{"", "-1", "1.5", "340282366920938463463374607431768211456"} {
 		assertRefusal(t, getError(ParseUint128(text)), ErrorKindInvalidRequest)
 	}
+}
+
+func TestGrantsAndAuditLog(t *testing.T) {
+	ledger := connectLedger(t)
+	bank, customer := createAccounts(t, ledger)
+	buildTransfer := func(ledgerID uint32) Transfer {
+		return Transfer{ID: GenerateTransferID(), DebitAccountID: bank, CreditAccountID: customer, Amount: 1, Ledger: ledgerID}
+	}
+	op := unwrapResult(ledger.CreateTransfers(ctx, []Transfer{buildTransfer(7)})).Op
+	caller := unwrapResult(ledger.LookupCallers(ctx, []uint64{op}))[0]
+	events := unwrapResult(ledger.ListEvents(ctx, AuditFilter{AccountID: customer}, caller)).Events
+	assertEqual(t, []any{len(events), events[0].Action, events[0].Details["code"]}, []any{1, "create_account", "65535"})
+
+	grant, operatorOptions := Grant{PermissionTransfers, []uint32{3, 7}}, options
+	operatorOptions.IsOperator = true
+	operator := unwrapResult(ConnectLedger(ctx, os.Getenv("LEDGER_CONFIG"), operatorOptions))
+	defer operator.Close()
+	assertRefusal(t, ledger.SetGrant(ctx, caller, grant), ErrorKindNotPermitted)
+	assertRefusal(t, operator.SetGrant(ctx, "operator:x", grant), ErrorKindInvalidRequest)
+	assertEqual(t, operator.SetGrant(ctx, caller, grant), nil)
+	assertEqual(t, unwrapResult(operator.ListGrants(ctx)), map[string]Grant{caller: grant})
+	_, err := ledger.LookupAccounts(ctx, []Uint128{bank})
+	assertRefusal(t, err, ErrorKindNotPermitted)
+	outcomes := unwrapResult(ledger.CreateTransfers(ctx, []Transfer{buildTransfer(7), buildTransfer(8)})).Results
+	assertEqual(t, outcomes, []TransferOutcome{{Result: TransferResultOK}, {Result: TransferResultNotGranted}})
+	assertEqual(t, operator.RemoveGrant(ctx, caller), nil)
+
+	page := unwrapResult(ledger.ListEvents(ctx, AuditFilter{FirstOp: op}, ""))
+	assertEqual(t, []string{page.Events[0].Action, page.Events[1].Action}, []string{"set_grant", "remove_grant"})
+	assertEqual(t, page.NextOp, page.Events[1].Op+1)
+}
+
+func TestReportsEndAtAnOp(t *testing.T) {
+	ledger := connectLedger(t)
+	bank, customer := createAccounts(t, ledger)
+	submitTransfer := func(amount uint64) BatchReply[TransferOutcome] {
+		transfer := Transfer{ID: GenerateTransferID(), DebitAccountID: bank, CreditAccountID: customer, Amount: amount, Ledger: 7}
+		return unwrapResult(ledger.CreateTransfers(ctx, []Transfer{transfer}))
+	}
+	op, later := submitTransfer(5).Op, submitTransfer(7)
+	assertEqual(t, unwrapResult(ledger.FindOpBeforeTime(ctx, later.TimestampNs)), later.Op-1)
+	transfers := readItems(ledger.ExportTransfersUntil(Position{Op: op}, op), math.MaxInt)
+	assertEqual(t, []any{len(transfers), transfers[0].Transfer.Amount}, []any{1, uint64(5)})
+	accounts := readItems(ledger.ExportAccounts(op), math.MaxInt)
+	assertEqual(t, accounts[len(accounts)-1].Balance().Int64(), int64(5))
+	accountCount := 0
+	for _, sums := range unwrapResult(ledger.GetTrialBalance(ctx, op)) {
+		assertEqual(t, sums.DebitBalances, sums.CreditBalances)
+		accountCount += int(sums.AccountCount)
+	}
+	assertEqual(t, accountCount, len(accounts))
 }

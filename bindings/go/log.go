@@ -104,7 +104,7 @@ func (log *LogClient) ReadRecords(ctx context.Context, from Position, maxCount u
 
 // Subscribe returns the records from a position on. Reads fail with [ErrorKindRolledBack] if it is of another history.
 func (log *LogClient) Subscribe(from Position) *Subscription[Record] {
-	return openSubscription(log.session, operationSubscribe, arguments{Position: from}, decodeRecords)
+	return openSubscription(log.session, operationSubscribe, arguments{Position: from}, nil, decodeRecords)
 }
 
 // GetBounds returns what the log holds.

@@ -3,6 +3,7 @@ package vsrlog
 import (
 	"context"
 	"errors"
+	"io"
 	"iter"
 )
 
@@ -23,11 +24,12 @@ type Subscription[T any] struct {
 	buffer []T
 }
 
-func openSubscription[T any](s *session, op operation, args arguments, decode decoder[[]T]) *Subscription[T] {
-	return &Subscription[T]{session: s, handle: startCall(s, op, args, nil, decodeNothing).id, decode: decode}
+func openSubscription[T any](s *session, op operation, args arguments, items []byte, decode decoder[[]T]) *Subscription[T] {
+	return &Subscription[T]{session: s, handle: startCall(s, op, args, items, decodeNothing).id, decode: decode}
 }
 
-// NextBatch waits for the next item, and returns it with all that were fetched together with it.
+// NextBatch waits for the next item, and returns it with all that were fetched together with it. After the
+// last item of an export with an end, it returns [io.EOF].
 func (subscription *Subscription[T]) NextBatch(ctx context.Context) ([]T, error) {
 	if err := subscription.fillBuffer(ctx); err != nil {
 		return nil, err
@@ -37,7 +39,8 @@ func (subscription *Subscription[T]) NextBatch(ctx context.Context) ([]T, error)
 	return batch, nil
 }
 
-// All iterates over the items until the first error, which it yields. A later iteration continues after the last item.
+// All iterates over the items until the end or the first error, which it yields. A later iteration continues after the
+// last item.
 func (subscription *Subscription[T]) All(ctx context.Context) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		for {
@@ -46,7 +49,7 @@ func (subscription *Subscription[T]) All(ctx context.Context) iter.Seq2[T, error
 			if err == nil {
 				item, subscription.buffer = subscription.buffer[0], subscription.buffer[1:]
 			}
-			if !yield(item, err) || err != nil {
+			if err == io.EOF || !yield(item, err) || err != nil {
 				return
 			}
 		}
@@ -86,6 +89,9 @@ func (subscription *Subscription[T]) fillBuffer(ctx context.Context) error {
 		case <-subscription.fetch.done:
 			fetch := subscription.fetch
 			subscription.fetch, subscription.isRetry, subscription.buffer = nil, false, fetch.result
+			if errors.Is(fetch.err, ErrorKindEndOfExport) {
+				return io.EOF
+			}
 			if fetch.err != nil {
 				return fetch.err
 			}

@@ -391,6 +391,11 @@ type Hold struct {
 	Code uint16
 
 	_ [2]byte
+
+	// The earliest log time at which it expires, in Unix nanoseconds, or 0 if it never does. An outage postpones that.
+	ExpiryTimeNs uint64
+
+	_ [8]byte
 }
 
 // The counters and a digest of the whole ledger.
@@ -418,6 +423,67 @@ type Summary struct {
 
 	// A digest of the ids and totals of all accounts.
 	BalanceDigest uint64
+}
+
+// The sums of the accounts of one ledger. Its debits equal its credits, and so do the pending ones.
+type LedgerTotals struct {
+	// The sums of their totals.
+	Totals AccountTotals
+
+	// The sum of the balances of the accounts whose debits exceed their credits.
+	DebitBalances Uint128
+
+	// The same for the other accounts.
+	CreditBalances Uint128
+
+	// Its accounts, including those that were created after the op.
+	AccountCount uint64
+
+	// The currency.
+	Ledger uint32
+
+	_ [4]byte
+}
+
+// What a grant permits.
+type Permission struct {
+	// A combination of the flags of this type.
+	Flags uint32
+}
+
+const (
+	// Lookups, statements and exports.
+	PermissionReads = 1
+
+	// Transfers and holds.
+	PermissionTransfers = 2
+
+	// The creation of accounts. One without a limit can pay any amount.
+	PermissionAccounts = 4
+
+	// Changes of the controls of accounts, such as freezing and unfreezing.
+	PermissionControls = 8
+
+	// Exceeding and raising the limit of an account that consents.
+	PermissionOverdraft = 16
+)
+
+// Selects events of the audit log. A field that is zero selects all.
+type AuditFilter struct {
+	// The id of the account.
+	AccountID Uint128
+
+	// The first op. The call fails if that is deleted.
+	FirstOp uint64
+
+	// The last op.
+	LastOp uint64
+
+	// The first log time, in Unix nanoseconds.
+	FromTimeNs uint64
+
+	// The log time before which the events are.
+	ToTimeNs uint64
 }
 
 // Selects the rows of a statement.
@@ -482,7 +548,7 @@ const (
 	// Frees handle, and fails its incomplete fetch. It does not release the log of a writer.
 	operationFreeHandle operation = 3
 
-	// Returns the next records of the subscription handle, or the next TransferStates of the export handle. It reads flags. A handle has at most one incomplete fetch.
+	// Returns the next records of the subscription handle, or the next items of the export handle. It reads flags. A handle has at most one incomplete fetch. After the last item of an export, it fails with EndOfExport.
 	operationFetchBatch operation = 4
 
 	// Appends all records or none, through the writer handle if that is not 0. It returns the first position.
@@ -551,7 +617,7 @@ const (
 	// Returns the position from which an export has the transfers since timestamp_ns.
 	operationFindOpAtTime operation = 73
 
-	// Creates the handle of an export from position with flags, which is usable at once.
+	// Creates the handle of an export of TransferStates from position with flags, which is usable at once. The items are empty, or the last op of the export as a uint64_t.
 	operationExportTransfers operation = 74
 
 	// Takes a StatementQuery, and returns a StatementHeader, a cursor and up to max_count StatementRows.
@@ -562,6 +628,33 @@ const (
 
 	// Takes the id of an account, or 0 for all accounts, and the id of the previous page's last hold, or 0. It returns up to max_count open Holds, and fewer end the list.
 	operationListHolds operation = 77
+
+	// Sets a grant of the Permissions in flags. The items are max_count ledgers as uint32_t, of which none stands for all, followed by the subject: client:NAME, reader:NAME or default.
+	operationSetGrant operation = 78
+
+	// Removes the grant of the subject in the items.
+	operationRemoveGrant operation = 79
+
+	// Returns for each grant its subject as a text, and then as uint32_t its permissions, its number of ledgers and those.
+	operationListGrants operation = 80
+
+	// Takes an AuditFilter, followed by a caller or by nothing. It returns the first op of the next page. Each event is its op and its timestamp as uint64_t, its caller and its action as texts, its number of details as a uint32_t, and the name and the value of each as texts.
+	operationListEvents operation = 81
+
+	// Takes the ops of decided transfers as uint64_t, and returns the caller of each as a text, which is empty if it is unknown.
+	operationLookupCallers operation = 82
+
+	// Returns the op after which the accounts had their totals of timestamp_ns.
+	operationFindOpBeforeTime operation = 83
+
+	// Returns the LedgerTotals of each ledger, exactly after the op of position.
+	operationGetTrialBalance operation = 84
+
+	// Creates the handle of an export of all AccountStates exactly after the op of position, which is usable at once.
+	operationExportAccounts operation = 85
+
+	// Takes the id of a hold, and returns the TransferState of the post, the void or the expiry that has ended it. That is not found if the hold is open or has never existed.
+	operationFindHoldRelease operation = 86
 )
 
 // Whether a failed call took effect.
@@ -613,7 +706,7 @@ const (
 	// An argument is invalid, or the batch is too large.
 	ErrorKindInvalidRequest ErrorKind = 5
 
-	// The certificate lacks the role that the call needs.
+	// The certificate lacks the role or the grant that the call needs.
 	ErrorKindNotPermitted ErrorKind = 6
 
 	// Incomplete calls hold the maximum number of bytes.
@@ -645,6 +738,9 @@ const (
 
 	// The account of a statement does not exist.
 	ErrorKindAccountNotFound ErrorKind = 16
+
+	// The export has returned its last item.
+	ErrorKindEndOfExport ErrorKind = 17
 )
 
 // String returns the name of the value in snake case.
@@ -684,6 +780,8 @@ func (value ErrorKind) String() string {
 		return "position_mismatch"
 	case ErrorKindAccountNotFound:
 		return "account_not_found"
+	case ErrorKindEndOfExport:
+		return "end_of_export"
 	}
 	return strconv.Itoa(int(value))
 }
@@ -734,7 +832,7 @@ const (
 	// The account to close has an open hold.
 	AccountResultAccountHasOpenHolds AccountResult = 13
 
-	// Only an operator may set overdraft_granted, or raise the overdraft_limit of an account that has neither that control nor accepts_overdraft.
+	// Only an operator may set overdraft_granted, or raise the overdraft_limit of an account that has neither that control nor accepts_overdraft, and a grant can withhold every raise.
 	AccountResultOverdraftNotPermitted AccountResult = 14
 )
 
@@ -886,6 +984,9 @@ const (
 	// An import books an opening balance to an account that already has a transfer.
 	TransferResultAccountHasTransfers TransferResult = 33
 
+	// The grant of this certificate's name does not permit this transfer or its chain; this attempt does not decide the id.
+	TransferResultNotGranted TransferResult = 34
+
 	// The transfer was not found, or release 0.1.0 did not keep its result.
 	TransferResultUnknown TransferResult = 255
 )
@@ -961,6 +1062,8 @@ func (value TransferResult) String() string {
 		return "memory_limit_reached"
 	case TransferResultAccountHasTransfers:
 		return "account_has_transfers"
+	case TransferResultNotGranted:
+		return "not_granted"
 	case TransferResultUnknown:
 		return "unknown"
 	}

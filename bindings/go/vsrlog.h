@@ -59,6 +59,7 @@
 #define VsrlogTransferResult_ReferenceLimitReached 31
 #define VsrlogTransferResult_MemoryLimitReached 32
 #define VsrlogTransferResult_AccountHasTransfers 33
+#define VsrlogTransferResult_NotGranted 34
 #define VsrlogTransferResult_Unknown 255
 
 /**
@@ -94,7 +95,7 @@ enum VsrlogErrorKind
    */
   VsrlogErrorKind_InvalidRequest = 5,
   /**
-   * The certificate lacks the role that the call needs.
+   * The certificate lacks the role or the grant that the call needs.
    */
   VsrlogErrorKind_NotPermitted = 6,
   /**
@@ -137,6 +138,10 @@ enum VsrlogErrorKind
    * The account of a statement does not exist.
    */
   VsrlogErrorKind_AccountNotFound = 16,
+  /**
+   * The export has returned its last item.
+   */
+  VsrlogErrorKind_EndOfExport = 17,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -209,7 +214,7 @@ typedef uint8_t VsrlogPresence;
  *
  * A record among the items is its size as a `uint32_t`, followed by its body. A record in a result is a
  * `RecordHeader`, followed by its body. A completion of a batch of the ledger has the op, the index of the first
- * item and the log time.
+ * item and the log time. A text in a result is its size as a `uint32_t`, followed by its UTF-8 bytes.
  */
 enum VsrlogOperation
 #if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
@@ -230,8 +235,8 @@ enum VsrlogOperation
    */
   VsrlogOperation_FreeHandle = 3,
   /**
-   * Returns the next records of the subscription `handle`, or the next `TransferState`s of the export `handle`.
-   * It reads `flags`. A handle has at most one incomplete fetch.
+   * Returns the next records of the subscription `handle`, or the next items of the export `handle`. It reads
+   * `flags`. A handle has at most one incomplete fetch. After the last item of an export, it fails with `EndOfExport`.
    */
   VsrlogOperation_FetchBatch = 4,
   /**
@@ -323,7 +328,8 @@ enum VsrlogOperation
    */
   VsrlogOperation_FindOpAtTime = 73,
   /**
-   * Creates the handle of an export from `position` with `flags`, which is usable at once.
+   * Creates the handle of an export of `TransferState`s from `position` with `flags`, which is usable at once. The items
+   * are empty, or the last op of the export as a `uint64_t`.
    */
   VsrlogOperation_ExportTransfers = 74,
   /**
@@ -339,6 +345,46 @@ enum VsrlogOperation
    * up to `max_count` open `Hold`s, and fewer end the list.
    */
   VsrlogOperation_ListHolds = 77,
+  /**
+   * Sets a grant of the `Permission`s in `flags`. The items are `max_count` ledgers as `uint32_t`, of which none stands for
+   * all, followed by the subject: `client:NAME`, `reader:NAME` or `default`.
+   */
+  VsrlogOperation_SetGrant = 78,
+  /**
+   * Removes the grant of the subject in the items.
+   */
+  VsrlogOperation_RemoveGrant = 79,
+  /**
+   * Returns for each grant its subject as a text, and then as `uint32_t` its permissions, its number of ledgers and those.
+   */
+  VsrlogOperation_ListGrants = 80,
+  /**
+   * Takes an `AuditFilter`, followed by a caller or by nothing. It returns the first op of the next page. Each event is
+   * its op and its timestamp as `uint64_t`, its caller and its action as texts, its number of details as a `uint32_t`, and the name
+   * and the value of each as texts.
+   */
+  VsrlogOperation_ListEvents = 81,
+  /**
+   * Takes the ops of decided transfers as `uint64_t`, and returns the caller of each as a text, which is empty if it is unknown.
+   */
+  VsrlogOperation_LookupCallers = 82,
+  /**
+   * Returns the op after which the accounts had their totals of `timestamp_ns`.
+   */
+  VsrlogOperation_FindOpBeforeTime = 83,
+  /**
+   * Returns the `LedgerTotals` of each ledger, exactly after the op of `position`.
+   */
+  VsrlogOperation_GetTrialBalance = 84,
+  /**
+   * Creates the handle of an export of all `AccountState`s exactly after the op of `position`, which is usable at once.
+   */
+  VsrlogOperation_ExportAccounts = 85,
+  /**
+   * Takes the id of a hold, and returns the `TransferState` of the post, the void or the expiry that has ended it. That is not
+   * found if the hold is open or has never existed.
+   */
+  VsrlogOperation_FindHoldRelease = 86,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -898,6 +944,14 @@ typedef struct VsrlogHold {
    * Zero.
    */
   uint8_t reserved[2];
+  /**
+   * The earliest log time at which it expires, in Unix nanoseconds, or 0 if it never does. An outage postpones that.
+   */
+  uint64_t expiry_time_ns;
+  /**
+   * Zero.
+   */
+  uint8_t padding[8];
 } VsrlogHold;
 
 /**
@@ -937,6 +991,92 @@ typedef struct VsrlogSummary {
    */
   uint64_t balance_digest;
 } VsrlogSummary;
+
+/**
+ * The sums of the accounts of one ledger. Its debits equal its credits, and so do the pending ones.
+ */
+typedef struct VsrlogLedgerTotals {
+  /**
+   * The sums of their totals.
+   */
+  struct VsrlogAccountTotals totals;
+  /**
+   * The sum of the balances of the accounts whose debits exceed their credits.
+   */
+  struct VsrlogUint128 debit_balances;
+  /**
+   * The same for the other accounts.
+   */
+  struct VsrlogUint128 credit_balances;
+  /**
+   * Its accounts, including those that were created after the op.
+   */
+  uint64_t account_count;
+  /**
+   * The currency.
+   */
+  uint32_t ledger;
+  /**
+   * Zero.
+   */
+  uint8_t reserved[4];
+} VsrlogLedgerTotals;
+
+/**
+ * What a grant permits.
+ */
+typedef struct VsrlogPermission {
+  /**
+   * A combination of the flags of this type.
+   */
+  uint32_t flags;
+} VsrlogPermission;
+/**
+ * Lookups, statements and exports.
+ */
+#define VsrlogPermission_READS 1
+/**
+ * Transfers and holds.
+ */
+#define VsrlogPermission_TRANSFERS 2
+/**
+ * The creation of accounts. One without a limit can pay any amount.
+ */
+#define VsrlogPermission_ACCOUNTS 4
+/**
+ * Changes of the controls of accounts, such as freezing and unfreezing.
+ */
+#define VsrlogPermission_CONTROLS 8
+/**
+ * Exceeding and raising the limit of an account that consents.
+ */
+#define VsrlogPermission_OVERDRAFT 16
+
+/**
+ * Selects events of the audit log. A field that is zero selects all.
+ */
+typedef struct VsrlogAuditFilter {
+  /**
+   * The id of the account.
+   */
+  struct VsrlogUint128 account_id;
+  /**
+   * The first op. The call fails if that is deleted.
+   */
+  uint64_t first_op;
+  /**
+   * The last op.
+   */
+  uint64_t last_op;
+  /**
+   * The first log time, in Unix nanoseconds.
+   */
+  uint64_t from_time_ns;
+  /**
+   * The log time before which the events are.
+   */
+  uint64_t to_time_ns;
+} VsrlogAuditFilter;
 
 /**
  * Selects the rows of a statement.

@@ -55,7 +55,9 @@ impl From<ClientError> for Failure {
             ClientError::Call(CallError::Cancelled { .. }) => "CallCancelledError",
             ClientError::Call(CallError::Closed { .. }) => "ClosedError",
             ClientError::Call(CallError::QueueFull { .. }) => "QueueFullError",
-            ClientError::Call(CallError::NotPermitted { .. }) => "NotPermittedError",
+            ClientError::Call(CallError::NotPermitted { .. } | CallError::NotGranted) => {
+                "NotPermittedError"
+            }
             ClientError::Call(CallError::Trimmed { first_op }) => {
                 ops.push(("first_op", *first_op));
                 "TrimmedError"

@@ -156,6 +156,12 @@ pub(crate) fn list_holds(
 }
 
 #[pyfunction]
+pub(crate) fn find_hold_release(session: &Session, id: u128) -> PyResult<Operation> {
+    let future = get_reader(session, None)?.find_hold_release(id);
+    Ok(Operation::new(future, |state, py| PyBytes::new(py, &state.to_bytes()).unbind()))
+}
+
+#[pyfunction]
 pub(crate) fn lookup_references(
     session: &Session,
     ledger: u32,

@@ -5,6 +5,7 @@
 //! woken through a thread parker or a pipe. So the client's threads can neither deadlock on the GIL
 //! nor touch an interpreter that is shutting down.
 
+mod access;
 mod errors;
 mod ids;
 mod ledger;
@@ -21,12 +22,15 @@ mod waiter_lock;
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
+    use crate::access::{list_events, list_grants, lookup_callers, remove_grant, set_grant};
+    #[pymodule_export]
     use crate::ids::{generate_transfer_id, generate_transfer_ids};
     #[pymodule_export]
     use crate::ledger::{
-        create_accounts, create_transfers, delete_history, find_op_at_time, find_op_before_time,
-        get_summary, get_table_usage, list_holds, list_result_names, lookup_accounts, lookup_holds,
-        lookup_references, lookup_transfers, set_table_limits, update_accounts,
+        create_accounts, create_transfers, delete_history, find_hold_release, find_op_at_time,
+        find_op_before_time, get_summary, get_table_usage, list_holds, list_result_names,
+        lookup_accounts, lookup_holds, lookup_references, lookup_transfers, set_table_limits,
+        update_accounts,
     };
     #[pymodule_export]
     use crate::log::{

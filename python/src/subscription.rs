@@ -119,19 +119,23 @@ pub(crate) fn convert_records(
     records.iter().map(convert_record).collect::<Vec<_>>()
 }
 
-/// With `as_buffers`, a batch has one row: all transfers as bytes, within the position of the last.
+/// With `as_buffers`, a batch has one row: all transfers as bytes, within the position of the last. A batch is empty after `last_op`.
 #[pyfunction]
 pub(crate) fn subscribe_to_transfers(
     session: &Session,
     replica: Option<u8>,
     allow_incomplete: bool,
     as_buffers: bool,
+    last_op: Option<u64>,
     start: PositionRow,
 ) -> PyResult<Subscription> {
     let export = get_reader(session, replica)?.export_transfers(convert_row(start));
     let export = if allow_incomplete { export.allow_incomplete() } else { export };
     Ok(Subscription::new(export, TransferExport::get_position, move |source, batch_index| {
-        let future = fetch_from(source, batch_index, TransferExport::next_batch);
+        let last_op = vsrlog::OpNumber(last_op.unwrap_or(u64::MAX));
+        let future = fetch_from(source, batch_index, async move |export: &mut TransferExport| {
+            export.next_batch_until(last_op).await.map(Option::unwrap_or_default)
+        });
         if !as_buffers {
             return Operation::with_fallible_conversion(future, |transfers, py| {
                 convert_items(py, transfers.iter(), RecordTypes::convert_exported_transfer)
@@ -139,7 +143,7 @@ pub(crate) fn subscribe_to_transfers(
         }
         Operation::new(future, |transfers, py| {
             let records: Vec<_> = transfers.iter().map(|transfer| transfer.to_bytes()).collect();
-            let last = transfers[transfers.len() - 1];
+            let Some(last) = transfers.last() else { return Vec::new() };
             let bytes = PyBytes::new(py, records.as_flattened()).unbind();
             vec![(last.op.0, last.item_index, bytes, last.timeline.0)]
         })

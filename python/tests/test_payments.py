@@ -105,3 +105,13 @@ def test_only_an_operator_sets_limits(ledger_cluster, ledger):
     with ledger_cluster.connect_client(LedgerClient, operator=True) as operator:
         operator.set_table_limits(limits)
     assert ledger.get_table_usage().limits == limits
+
+
+def test_hold_has_a_deadline_and_then_a_release(ledger):
+    hold = create_transfer(100, flags=PENDING, timeout_s=3600)
+    reply = ledger.create_transfers([hold, create_post(hold, 30, KEEP_OPEN)])
+    assert ledger.list_holds()[0].expiry_time_ns == reply.timestamp_ns + 3600 * 10**9
+    assert ledger.find_hold_release(hold.id).transfer is None
+    post = create_post(hold, 20)
+    ledger.create_transfers([create_transfer(1), post])
+    assert ledger.find_hold_release(hold.id).transfer.id == post.id

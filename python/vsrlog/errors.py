@@ -58,7 +58,7 @@ class InvalidRequestError(Error, ValueError):
 
 
 class NotPermittedError(Error, PermissionError):
-    """The client's certificate lacks the role that the call needs."""
+    """The client's certificate lacks the role or the grant that the call needs."""
 
 
 class TrimmedError(Error):

@@ -102,7 +102,10 @@ T = TypeVar("T", bound=tuple[Any, ...])
 
 
 class AsyncSubscription(Generic[T]):
-    """An endless iterator for one consumer. An error or a cancellation loses nothing."""
+    """An iterator for one consumer. An error or a cancellation loses nothing.
+
+    It ends only if it is an export with a `last_op`, and `next_batch` then returns an empty list.
+    """
 
     def __init__(
         self,
@@ -118,6 +121,7 @@ class AsyncSubscription(Generic[T]):
         self._source: _native.Subscription = subscribe(position)
         self._operation: _native.Operation | None = None
         self._batch_count = 0
+        self._is_finished = False
         self._buffer: deque[T] = deque()
         self._lock = _native.WaiterLock()
 
@@ -137,10 +141,12 @@ class AsyncSubscription(Generic[T]):
     async def __anext__(self) -> T:
         if not self._buffer:
             await self._fill_buffer()
+            if not self._buffer:
+                raise StopAsyncIteration
         return self._take_item()
 
     async def _fill_buffer(self) -> None:
-        while not self._buffer:
+        while not (self._buffer or self._is_finished):
             with self._lock.acquire_guard("subscription"):
                 # A prefetched batch is ready at once, so a backlog would block the event loop.
                 await asyncio.sleep(0)
@@ -155,6 +161,7 @@ class AsyncSubscription(Generic[T]):
         return Fetch(self._operation, self._store_rows, self._owner)
 
     def _store_rows(self, rows: list[Any]) -> None:
+        self._is_finished = not rows
         self._buffer = deque(map(self._convert_row, rows))
         self._batch_count += 1
 
@@ -169,13 +176,15 @@ class AsyncSubscription(Generic[T]):
         return item
 
     def _take_buffer(self) -> list[T]:
+        if not self._buffer:
+            return []
         items, self._buffer = list(self._buffer), deque()
         self._position = (items[-1][0] + 1, 0, items[-1][-1])
         return items
 
 
 class Subscription(Generic[T]):
-    """An endless iterator for one consumer. An error or an interrupted wait loses nothing."""
+    """The blocking form of `AsyncSubscription`. An error or an interrupted wait loses nothing."""
 
     def __init__(self, nonblocking: AsyncSubscription[T]) -> None:
         self._inner = nonblocking
@@ -196,9 +205,11 @@ class Subscription(Generic[T]):
     def __next__(self) -> T:
         if not self._inner._buffer:
             self._fill_buffer()
+            if not self._inner._buffer:
+                raise StopIteration
         return self._inner._take_item()
 
     def _fill_buffer(self) -> None:
-        while not self._inner._buffer:
+        while not (self._inner._buffer or self._inner._is_finished):
             with self._inner._lock.acquire_guard("subscription"):
                 self._inner._start_fetch().wait()

@@ -34,6 +34,8 @@ final class LedgerTest {
             new LedgerTest(ledger).testHoldsReferencesAndControls();
             new LedgerTest(ledger).testStatementsHaveRunningTotals();
             new LedgerTest(ledger).testConcurrentLookupsGetTheirOwnResults();
+            new LedgerTest(ledger).testGrantsAndAuditLog();
+            new LedgerTest(ledger).testReportsEndAtAnOp();
             new LedgerTest(ledger).testInvalidCallsHaveNoEffect();
         }
         testUint128KeepsAllBits();
@@ -50,6 +52,52 @@ final class LedgerTest {
 
     private AccountState lookupCustomer() {
         return ledger.lookupAccounts(List.of(customer)).join().results().get(0).orElseThrow();
+    }
+
+    private void testGrantsAndAuditLog() {
+        long op = ledger.createTransfers(List.of(buildTransfer(bank, customer, 1).build())).join().op();
+        String caller = ledger.lookupCallers(List.of(op)).join().get(0).orElseThrow();
+        List<AuditEvent> events = ledger.listEvents(AuditFilter.builder().accountId(customer).build(), caller).join().events();
+        assertEqual(events.stream().map(AuditEvent::action).toList(), List.of("create_account"));
+        assertEqual(events.get(0).details().get("code"), "65535");
+        Grant grant = new Grant(Permission.TRANSFERS, List.of(3, 7));
+        assertRefusal(ErrorKind.NOT_PERMITTED, () -> ledger.setGrant(caller, grant).join());
+        try (LedgerClient operator = LedgerClient.connect(LEDGER_CONFIG, OPTIONS.withOperatorRole())) {
+            assertRefusal(ErrorKind.INVALID_REQUEST, () -> operator.setGrant("operator:x", grant).join());
+            operator.setGrant(caller, grant).join();
+            assertEqual(operator.listGrants().join(), java.util.Map.of(caller, grant));
+            assertRefusal(ErrorKind.NOT_PERMITTED, () -> ledger.lookupAccounts(List.of(bank)).join());
+            var transfers = List.of(buildTransfer(bank, customer, 1).build(), buildTransfer(bank, customer, 1).ledger(8).build());
+            var outcomes = ledger.createTransfers(transfers).join().results();
+            assertEqual(outcomes.stream().map(TransferOutcome::result).toList(), List.of(TransferResult.OK, TransferResult.NOT_GRANTED));
+            operator.removeGrant(caller).join();
+        }
+        AuditPage page = ledger.listEvents(AuditFilter.builder().firstOp(op).build(), "").join();
+        assertEqual(page.events().stream().map(AuditEvent::action).toList(), List.of("set_grant", "remove_grant"));
+        assertEqual(page.nextOp(), page.events().get(1).op() + 1);
+    }
+
+    private static <T> List<T> readUntilEnd(Subscription<T> export) throws InterruptedException {
+        List<T> items = new ArrayList<>();
+        try (export) {
+            while (!export.isFinished()) {
+                items.addAll(export.nextBatch());
+            }
+        }
+        return items;
+    }
+
+    private void testReportsEndAtAnOp() throws Exception {
+        long op = ledger.createTransfers(List.of(buildTransfer(bank, customer, 5).build())).join().op();
+        var later = ledger.createTransfers(List.of(buildTransfer(bank, customer, 7).build())).join();
+        assertEqual(ledger.findOpBeforeTime(later.timestampNs()).join(), later.op() - 1);
+        var transfers = readUntilEnd(ledger.exportTransfersUntil(new Position(op, 0), op));
+        assertEqual(transfers.stream().map(state -> state.transfer().amount()).toList(), List.of(5L));
+        List<AccountState> accounts = readUntilEnd(ledger.exportAccounts(op));
+        assertEqual(accounts.get(accounts.size() - 1).credits().toBigInteger(), BigInteger.valueOf(5));
+        LedgerTotals sums = ledger.getTrialBalance(op).join().stream().filter(it -> it.ledger() == 7).findAny().orElseThrow();
+        assertEqual(sums.accountCount(), accounts.stream().filter(state -> state.account().ledger() == 7).count());
+        assertEqual(sums.debitBalances(), sums.creditBalances());
     }
 
     private void testTransfersExecuteOnceAndInOrderAcrossFailover() throws Exception {
@@ -106,9 +154,9 @@ final class LedgerTest {
                 List.of(TransferResult.OK, TransferResult.OK, TransferResult.DUPLICATE_REFERENCE, TransferResult.EXCEEDS_CREDITS));
         assertEqual(
                 ledger.lookupHolds(List.of(deposit.id(), hold.id())).join().results(),
-                List.of(Optional.empty(), Optional.of(new Hold(hold.id(), customer, bank, 80, 7, 9))));
+                List.of(Optional.empty(), Optional.of(new Hold(hold.id(), customer, bank, 80, 7, 9, first.timestampNs() + 3_600_000_000_000L))));
         assertEqual(
-                ledger.listHolds(customer, Uint128.ZERO, 10).join(), List.of(new Hold(hold.id(), customer, bank, 80, 7, 9)));
+                ledger.listHolds(customer, Uint128.ZERO, 10).join(), List.of(new Hold(hold.id(), customer, bank, 80, 7, 9, first.timestampNs() + 3_600_000_000_000L)));
         assertEqual(ledger.listHolds(customer, hold.id(), 10).join(), List.of());
         assertEqual(
                 ledger.lookupReferences(7, List.of(reference, bank)).join().results(),
@@ -119,6 +167,7 @@ final class LedgerTest {
         assertEqual(submitTransfer(post), new TransferOutcome(80, TransferResult.OK));
         var states = ledger.lookupTransfers(List.of(hold.id(), post.id(), LedgerClient.generateTransferId())).join().results();
         assertEqual(states.get(0).transfer(), hold);
+        assertEqual(ledger.findHoldRelease(hold.id()).join(), states.get(1));
         assertEqual(states.get(1).amounts(), new Amounts(80, 0, 80));
         assertEqual(List.of(states.get(2).presence(), states.get(2).result()), List.of(Presence.NOT_FOUND, TransferResult.UNKNOWN));
         AccountState past = ledger.lookupAccountsAt(first.op(), List.of(customer)).join().results().get(0).orElseThrow();

@@ -12,8 +12,8 @@ use vsrlog::resources::find_memory_limit;
 use vsrlog_cli::{DeploymentCommand, OperatorCommand, report_error};
 
 use self::commands::{
-    balance, create_account, delete_history, export, hold, import, import_log, index_history,
-    limits, lookup_transfer, statement, transfer, update_account,
+    audit, balance, create_account, delete_history, export, grant, hold, import, import_log,
+    index_history, limits, lookup_transfer, statement, transfer, update_account,
 };
 #[cfg(feature = "bench")]
 use self::commands::{bench, demo};
@@ -53,12 +53,17 @@ enum Command {
     Export(export::Arguments),
     /// Print the transfers with the given ids, of any age, as JSON Lines.
     LookupTransfer(lookup_transfer::Arguments),
-    /// Show what remains of open holds.
+    /// Show what remains of open holds, or how a hold has ended.
     LookupHold(hold::LookupArguments),
     /// Show the open holds of an account, or of all accounts.
     ListHolds(hold::ListArguments),
     /// Show the numbers of holds and unique references, or set their limits as an operator.
     Limits(limits::Arguments),
+    /// Limit what the certificates of a name may do, as an operator.
+    #[command(subcommand)]
+    Grant(grant::Command),
+    /// Print who has changed accounts, controls, grants and settings, as JSON Lines.
+    Audit(audit::Arguments),
     /// Permanently delete the transfers before an op or a time. Balances do not change.
     DeleteHistory(delete_history::Arguments),
     /// After an upgrade from 0.1.0, copy into the history what only the write-ahead log holds.
@@ -110,7 +115,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Operator(command) => command.run_command(|| {
             let (config, id) = replica.expect("only `start` creates a ledger");
             heap_prefault::start_heap_prefaulting();
-            let ledger = import_log::import_when_pending(Ledger::new()?, config.clone(), id);
+            let mut ledger = Ledger::new()?;
+            vsrlog_cli::register_metrics(|registry| ledger.register_metrics(registry));
+            let ledger = import_log::import_when_pending(ledger, config.clone(), id);
             Ok(index_history::index_when_pending(ledger, config, id))
         }),
         Command::Deployment(command) => command.run_command(|| Ok(Ledger::new()?)),
@@ -122,6 +129,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::LookupHold(arguments) => hold::run_lookup(arguments),
         Command::ListHolds(arguments) => hold::run_list(arguments),
         Command::Limits(arguments) => limits::run_command(arguments),
+        Command::Grant(command) => grant::run_command(command),
+        Command::Audit(arguments) => audit::run_command(arguments),
         Command::Import(command) => import::run_command(command),
         Command::Balance(arguments) => balance::run_command(arguments),
         Command::Statement(arguments) => statement::run_command(arguments),

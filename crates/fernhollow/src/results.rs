@@ -58,7 +58,7 @@ define_codes! {
         ItemCountOutOfRange = 5, "item_count_out_of_range",
             "a batch has 1 to 8000 items, and a summary query has none";
         MalformedItems = 6, "malformed_items", "the body does not encode exactly item_count items";
-        OperatorRequired = 7, "operator_required", "only an operator may delete, import, load or index history, or set limits";
+        OperatorRequired = 7, "operator_required", "only an operator may delete, import, load or index history, or set limits or grants";
         OpOutOfRange = 8, "op_out_of_range", "the request names an op that the history has not reached";
         FutureTime = 9, "future_time", "the requested timestamp of the deletion or of the loaded history is after log time";
         DataDamaged = 10, "data_damaged",
@@ -76,6 +76,9 @@ define_codes! {
         TooManyUploads = 16, "too_many_uploads", "256 imports are already staging or running";
         HistoryOutOfOrder = 17, "history_out_of_order",
             "history can be loaded only into a ledger that has had no other write, in the order of its times, and from one command";
+        NotGranted = 18, "not_granted", "the grant of this certificate's name does not permit the call";
+        InvalidGrant = 19, "invalid_grant",
+            "the grant has an invalid name, an unknown permission or more than 64 ledgers, or the ledger has 16384 grants";
     }
 }
 
@@ -107,7 +110,7 @@ define_codes! {
         AccountHasOpenHolds = 13, "account_has_open_holds",
             "the account to close has an open hold";
         OverdraftNotPermitted = 14, "overdraft_not_permitted",
-            "only an operator may set overdraft_granted, or raise the overdraft_limit of an account that has neither that control nor accepts_overdraft";
+            "only an operator may set overdraft_granted, or raise the overdraft_limit of an account that has neither that control nor accepts_overdraft, and a grant can withhold every raise";
     }
 }
 
@@ -173,6 +176,8 @@ define_codes! {
             "a replica has no memory for the hold or the unique reference of this transfer or its chain; the id stays undecided";
         AccountHasTransfers = 33, "account_has_transfers",
             "an import books an opening balance to an account that already has a transfer";
+        NotGranted = 34, "not_granted",
+            "the grant of this certificate's name does not permit this transfer or its chain; this attempt does not decide the id";
     }
 }
 
@@ -190,6 +195,7 @@ impl TransferResult {
                 | Self::IdReserved
                 | Self::MemoryLimitReached
                 | Self::AccountHasTransfers
+                | Self::NotGranted
         )
     }
 }

@@ -30,7 +30,9 @@ fn classify_client_error(error: &ClientError) -> ErrorClass {
         ClientError::Call(CallError::Cancelled { .. }) => ErrorKind::Cancelled,
         ClientError::Call(CallError::Closed { .. }) => ErrorKind::Closed,
         ClientError::Call(CallError::QueueFull { .. }) => ErrorKind::QueueFull,
-        ClientError::Call(CallError::NotPermitted { .. }) => ErrorKind::NotPermitted,
+        ClientError::Call(CallError::NotPermitted { .. } | CallError::NotGranted) => {
+            ErrorKind::NotPermitted
+        }
         ClientError::Call(CallError::RequestTooLarge { .. } | CallError::ReadTooLarge)
         | ClientError::Offset(_) => ErrorKind::InvalidRequest,
         ClientError::Fenced => ErrorKind::Fenced,

@@ -9,7 +9,9 @@ use zerocopy::{Immutable, IntoBytes, transmute};
 use crate::message::{Output, PendingCall, Request, complete_call, convert_call};
 use crate::session::{Session, Stream};
 use crate::types::call::Arguments;
-use crate::types::ledger::{Presence, TransferOutcome, TransferState, UNKNOWN_RESULT};
+use crate::types::ledger::{
+    LedgerTotals, Presence, TransferOutcome, TransferState, UNKNOWN_RESULT,
+};
 use crate::types::log;
 
 type CallResult = Result<PendingCall, Output>;
@@ -123,6 +125,11 @@ pub(crate) fn list_holds(session: &Arc<Session>, request: Request<'_>) -> CallRe
     Ok(convert_call(call, |holds| Output::from_items(&holds)))
 }
 
+pub(crate) fn find_hold_release(session: &Arc<Session>, request: Request<'_>) -> CallResult {
+    let call = session.ledger.find_hold_release(request.read_item("the id")?);
+    Ok(convert_call(call, |state| Output::from_items(&[convert_transfer_state(&state)])))
+}
+
 pub(crate) fn lookup_references(session: &Arc<Session>, request: Request<'_>) -> CallResult {
     let call = session.ledger.lookup_references(request.arguments.ledger, &request.read_items()?);
     Ok(convert_call(call, convert_lookup))
@@ -147,6 +154,34 @@ pub(crate) fn export_transfers(session: &Arc<Session>, request: Request<'_>) -> 
     let export = session.ledger.export_transfers(request.get_start_position()?);
     let allows_incomplete = request.arguments.flags & Arguments::ALLOW_INCOMPLETE != 0;
     let export = if allows_incomplete { export.allow_incomplete() } else { export };
-    session.insert_stream(request.call_id, Stream::Transfers(Box::new(export)));
+    let last_op = match request.items {
+        [] => vsrlog_client::OpNumber(u64::MAX),
+        _ => request.read_item("the last op")?,
+    };
+    session.insert_stream(request.call_id, Stream::Transfers(Box::new(export), last_op));
+    Ok(complete_call())
+}
+
+pub(crate) fn find_op_before_time(session: &Arc<Session>, request: Request<'_>) -> CallResult {
+    let call = session.ledger.find_op_before_time(request.arguments.timestamp_ns);
+    Ok(convert_call(call, |op| Output::from_position(log::Position::from_op(op))))
+}
+
+pub(crate) fn get_trial_balance(session: &Arc<Session>, request: Request<'_>) -> CallResult {
+    Ok(convert_call(session.ledger.get_trial_balance(request.get_position().op), |ledgers| {
+        Output::from_items(&Vec::from_iter(ledgers.iter().map(|sums| LedgerTotals {
+            totals: transmute!(sums.totals),
+            debit_balances: transmute!(sums.debit_balances),
+            credit_balances: transmute!(sums.credit_balances),
+            account_count: sums.account_count,
+            ledger: sums.ledger,
+            reserved: [0; _],
+        })))
+    }))
+}
+
+pub(crate) fn export_accounts(session: &Arc<Session>, request: Request<'_>) -> CallResult {
+    let export = session.ledger.export_accounts(request.get_position().op);
+    session.insert_stream(request.call_id, Stream::Accounts(Box::new(export)));
     Ok(complete_call())
 }

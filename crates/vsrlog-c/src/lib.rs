@@ -5,6 +5,7 @@
 //!
 //! `cargo run -p vsrlog-c --example generate` writes `include/vsrlog.h`, and the Go and Java forms of [`types`].
 
+mod access;
 mod client;
 mod errors;
 mod exports;

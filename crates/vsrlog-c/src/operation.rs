@@ -6,7 +6,7 @@ use zerocopy::TryFromBytes;
 ///
 /// A record among the items is its size as a `uint32_t`, followed by its body. A record in a result is a
 /// `RecordHeader`, followed by its body. A completion of a batch of the ledger has the op, the index of the first
-/// item and the log time.
+/// item and the log time. A text in a result is its size as a `uint32_t`, followed by its UTF-8 bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes)]
 #[repr(u8)]
 pub enum Operation {
@@ -17,8 +17,8 @@ pub enum Operation {
     WaitForCapacity = 2,
     /// Frees `handle`, and fails its incomplete fetch. It does not release the log of a writer.
     FreeHandle = 3,
-    /// Returns the next records of the subscription `handle`, or the next `TransferState`s of the export `handle`.
-    /// It reads `flags`. A handle has at most one incomplete fetch.
+    /// Returns the next records of the subscription `handle`, or the next items of the export `handle`. It reads
+    /// `flags`. A handle has at most one incomplete fetch. After the last item of an export, it fails with `EndOfExport`.
     FetchBatch = 4,
 
     /// Appends all records or none, through the writer `handle` if that is not 0. It returns the first position.
@@ -66,7 +66,8 @@ pub enum Operation {
     GetSummary = 72,
     /// Returns the position from which an export has the transfers since `timestamp_ns`.
     FindOpAtTime = 73,
-    /// Creates the handle of an export from `position` with `flags`, which is usable at once.
+    /// Creates the handle of an export of `TransferState`s from `position` with `flags`, which is usable at once. The items
+    /// are empty, or the last op of the export as a `uint64_t`.
     ExportTransfers = 74,
     /// Takes a `StatementQuery`, and returns a `StatementHeader`, a cursor and up to `max_count` `StatementRow`s.
     GetStatement = 75,
@@ -75,4 +76,26 @@ pub enum Operation {
     /// Takes the id of an account, or 0 for all accounts, and the id of the previous page's last hold, or 0. It returns
     /// up to `max_count` open `Hold`s, and fewer end the list.
     ListHolds = 77,
+    /// Sets a grant of the `Permission`s in `flags`. The items are `max_count` ledgers as `uint32_t`, of which none stands for
+    /// all, followed by the subject: `client:NAME`, `reader:NAME` or `default`.
+    SetGrant = 78,
+    /// Removes the grant of the subject in the items.
+    RemoveGrant = 79,
+    /// Returns for each grant its subject as a text, and then as `uint32_t` its permissions, its number of ledgers and those.
+    ListGrants = 80,
+    /// Takes an `AuditFilter`, followed by a caller or by nothing. It returns the first op of the next page. Each event is
+    /// its op and its timestamp as `uint64_t`, its caller and its action as texts, its number of details as a `uint32_t`, and the name
+    /// and the value of each as texts.
+    ListEvents = 81,
+    /// Takes the ops of decided transfers as `uint64_t`, and returns the caller of each as a text, which is empty if it is unknown.
+    LookupCallers = 82,
+    /// Returns the op after which the accounts had their totals of `timestamp_ns`.
+    FindOpBeforeTime = 83,
+    /// Returns the `LedgerTotals` of each ledger, exactly after the op of `position`.
+    GetTrialBalance = 84,
+    /// Creates the handle of an export of all `AccountState`s exactly after the op of `position`, which is usable at once.
+    ExportAccounts = 85,
+    /// Takes the id of a hold, and returns the `TransferState` of the post, the void or the expiry that has ended it. That is not
+    /// found if the hold is open or has never existed.
+    FindHoldRelease = 86,
 }

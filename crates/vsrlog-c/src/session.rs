@@ -17,7 +17,9 @@ use crate::{ledger, log, statement};
 
 pub(crate) enum Stream {
     Records(Box<Subscription>),
-    Transfers(Box<TransferExport>),
+    /// With its last op.
+    Transfers(Box<TransferExport>, vsrlog_client::OpNumber),
+    Accounts(Box<fernhollow::AccountExport>),
 }
 
 enum Handle {
@@ -78,6 +80,15 @@ pub(crate) fn start_call(
         Operation::ExportTransfers => ledger::export_transfers,
         Operation::GetStatement => statement::get_statement,
         Operation::ContinueStatement => statement::continue_statement,
+        Operation::SetGrant => crate::access::set_grant,
+        Operation::RemoveGrant => crate::access::remove_grant,
+        Operation::ListGrants => crate::access::list_grants,
+        Operation::ListEvents => crate::access::list_events,
+        Operation::LookupCallers => crate::access::lookup_callers,
+        Operation::FindOpBeforeTime => ledger::find_op_before_time,
+        Operation::GetTrialBalance => ledger::get_trial_balance,
+        Operation::ExportAccounts => ledger::export_accounts,
+        Operation::FindHoldRelease => ledger::find_hold_release,
     };
     start_operation(session, request)
 }
@@ -157,6 +168,15 @@ fn free_handle(session: &Arc<Session>, request: Request<'_>) -> Result<PendingCa
     Ok(complete_call())
 }
 
+fn convert_batch<T>(
+    batch: Result<Option<T>, fernhollow::LedgerError>,
+    convert_items: impl FnOnce(T) -> Output,
+) -> Output {
+    let create_end =
+        || Output::from_refusal(ErrorKind::EndOfExport, "the export has returned its last item");
+    batch.map_or_else(Into::into, |items| items.map_or_else(create_end, convert_items))
+}
+
 fn fetch_batch(session: &Arc<Session>, request: Request<'_>) -> Result<PendingCall, Output> {
     let create_closed_error =
         || Output::from_refusal(ErrorKind::Closed, "the subscription is closed");
@@ -170,15 +190,19 @@ fn fetch_batch(session: &Arc<Session>, request: Request<'_>) -> Result<PendingCa
     let returns_on_progress = request.arguments.flags & Arguments::RETURN_ON_PROGRESS != 0;
     let progress: Pin<Box<dyn Future<Output = ()> + Send>> = match &mut *stream {
         Stream::Records(subscription) => Box::pin(subscription.watch_progress()),
-        Stream::Transfers(export) => Box::pin(export.watch_progress()),
+        Stream::Transfers(export, _) => Box::pin(export.watch_progress()),
+        Stream::Accounts(_) => Box::pin(std::future::pending()),
     };
     let fetch = async move {
         match &mut *stream {
             Stream::Records(subscription) => {
                 subscription.next_batch().await.map_or_else(Into::into, log::convert_records)
             }
-            Stream::Transfers(export) => {
-                export.next_batch().await.map_or_else(Into::into, ledger::convert_export)
+            Stream::Transfers(export, last_op) => {
+                convert_batch(export.next_batch_until(*last_op).await, ledger::convert_export)
+            }
+            Stream::Accounts(export) => {
+                convert_batch(export.next_batch().await, |states| Output::from_items(&states))
             }
         }
     };

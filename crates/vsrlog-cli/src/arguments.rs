@@ -160,6 +160,26 @@ impl ClientArguments {
         })
     }
 
+    /// Like [`Self::run_with_operator`], but calls the catalog of a deployment unless a group is selected. `action` also gets the
+    /// configuration file.
+    pub(crate) fn run_with_cluster_operator<T>(
+        &self,
+        action: impl AsyncFnOnce(&Client, &Config) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let config = self.config.load_config()?.to_operator_config();
+        if config.nodes.is_empty() || self.group.name.is_some() {
+            let selected_config = self.group.select_group(config.clone(), self.get_timeout())?;
+            return self
+                .run_with_config(&selected_config, async |client| action(client, &config).await);
+        }
+        let deployment = DeploymentClient::new(&config, create_client_options(self.get_timeout()))?;
+        run_async(async {
+            let result = action(&deployment.get_catalog_client().await?, &config).await;
+            deployment.close().await;
+            result
+        })
+    }
+
     pub(crate) fn get_timeout(&self) -> Duration {
         self.timeout.get_timeout()
     }
@@ -217,6 +237,25 @@ pub(crate) fn format_command(arguments: &str, config_path: &Path) -> String {
     } else {
         format!("{command} --config {config_path:?}")
     }
+}
+
+/// Parses a time into Unix nanoseconds.
+pub fn parse_time(text: &str) -> Result<u64, String> {
+    /// The year 1973. A smaller number is surely in another unit.
+    const MIN_TIMESTAMP_NS: u64 = 100_000_000_000_000_000;
+    let parse_date = || {
+        // `parse_rfc3339` ignores an offset before a final `Z`.
+        let date_time = text.strip_suffix('Z').or_else(|| text.strip_suffix("+00:00"))?;
+        if date_time.contains(['+', 'Z']) {
+            return None;
+        }
+        let duration =
+            humantime::parse_rfc3339(text).ok()?.duration_since(std::time::UNIX_EPOCH).ok()?;
+        Some(duration.as_nanos().try_into().unwrap_or(u64::MAX))
+    };
+    (text.parse().ok().filter(|&number| number >= MIN_TIMESTAMP_NS).or_else(parse_date)).ok_or_else(
+        || "expected a time in UTC, such as 2027-01-31T00:00:00Z, or Unix nanoseconds".to_owned(),
+    )
 }
 
 /// Parses the position of a consumed item, and returns the position after that item. Without an index, that is the

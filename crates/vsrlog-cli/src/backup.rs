@@ -105,6 +105,9 @@ pub(crate) struct RestoreOptions {
     /// The last op to restore [default: the last one in the backup].
     #[arg(long, value_name = "OP")]
     to_op: Option<u64>,
+    /// Restore the ops before this log time, such as 2027-01-31T00:00:00Z.
+    #[arg(long, value_name = "TIME", value_parser = crate::parse_time, conflicts_with = "to_op")]
+    to_time: Option<u64>,
     /// Omit the damaged segments of the history, and the ops that await an import and cannot be kept.
     #[arg(long)]
     allow_history_loss: bool,
@@ -151,7 +154,14 @@ impl RestoreOptions {
         restore: impl FnOnce(Option<OpNumber>) -> Result<(T, LogHead), BackupError>,
     ) -> anyhow::Result<T> {
         let last_kept_op = repository.find_last_kept_op()?;
-        let (result, head) = restore(self.to_op.map(OpNumber)).map_err(explain_lost_segment)?;
+        let last_op = match self.to_time.map(vsrlog::Timestamp) {
+            Some(time) => Some(repository.find_op_before_time(time)?.ok_or_else(|| {
+                let time = crate::format_timestamp(time);
+                anyhow::anyhow!("the backups do not have the log on both sides of {time}; `backup list` shows what they cover")
+            })?),
+            None => self.to_op.map(OpNumber),
+        };
+        let (result, head) = restore(last_op).map_err(explain_lost_segment)?;
         let cluster_id = repository.get_cluster_id();
         let gaps = format_gaps(&repository.list_gaps());
         let head = match last_kept_op.filter(|&op| op < head.op) {

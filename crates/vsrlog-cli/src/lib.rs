@@ -70,7 +70,7 @@ use std::sync::LazyLock;
 use clap::Parser;
 use vsrlog::StateMachine;
 
-pub use self::arguments::{ClientArguments, ConfigArguments, parse_next_position};
+pub use self::arguments::{ClientArguments, ConfigArguments, parse_next_position, parse_time};
 pub use self::deployment::DeploymentCommand;
 #[doc(inline)]
 pub use self::output::{format_table, format_timestamp};
@@ -132,7 +132,7 @@ pub enum OperatorCommand {
     /// Add, replace, remove, promote and demote replicas of the running cluster.
     #[command(subcommand)]
     Member(member::Command),
-    /// List, issue and renew certificates, and rotate their authority.
+    /// List, issue, renew and revoke certificates, and rotate their authority.
     #[command(subcommand)]
     Certificate(certificate::Command),
     /// Show what the data directory of a stopped replica holds. Changes nothing.

@@ -32,6 +32,11 @@ pub enum CallError {
         "the call is not permitted: it needs a certificate with the {required} role; the call had no effect"
     )]
     NotPermitted { required: ClientRole },
+    /// The state machine's grants do not permit the call for the client's certificate.
+    #[error(
+        "the grant of this certificate's name does not permit the call; the call had no effect"
+    )]
+    NotGranted,
     /// The session ended while the request was in flight. Later calls use a new one.
     #[error("the session expired before the reply arrived; the request may have executed")]
     SessionExpired,
@@ -80,6 +85,7 @@ impl CallError {
             | Self::QueueFull { .. }
             | Self::UnknownReplica { .. }
             | Self::NotPermitted { .. }
+            | Self::NotGranted
             | Self::Trimmed { .. }
             | Self::LostHistory { .. }
             | Self::DataDamaged

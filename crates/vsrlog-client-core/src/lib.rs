@@ -460,6 +460,9 @@ impl Client {
                 RejectionReason::ReadTooLarge => {
                     self.complete_query(message.sender, rejection.id, Err(CallError::ReadTooLarge));
                 }
+                RejectionReason::NotGranted => {
+                    self.complete_query(message.sender, rejection.id, Err(CallError::NotGranted));
+                }
                 RejectionReason::DataDamaged => {
                     self.complete_query(message.sender, rejection.id, Err(CallError::DataDamaged));
                 }

@@ -74,6 +74,9 @@ pub mod errors {
 
 /// The identifiers of clusters, state machines, callers and sessions.
 pub mod identity {
+    pub use vsrlog_format::access::{
+        CallerName, KeyFingerprint, OperatorAction, Revocation, format_caller, format_fingerprint,
+    };
     pub use vsrlog_format::types::{
         ClientIdentity, ClientRole, ClusterId, SessionId, StateMachineName,
     };

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointError, Snapshot};
+use vsrlog_format::access::{CallerName, OperatorAction, Revocation};
 use vsrlog_format::entry::Body;
 use vsrlog_format::format::{CURRENT_FORMAT, FIRST_FORMAT};
 use vsrlog_format::memory::{MemoryBudget, RequestMemory};
@@ -49,6 +50,8 @@ pub struct ApplyContext {
     /// The owner of the certificate that submitted the request. It depends only on the certificate's role
     /// and name, so it survives a renewal. `certificates::Identity::to_client_identity` computes it.
     pub caller: ClientIdentity,
+    /// The name in that certificate. It is empty for a session that a release before 0.3.0 has registered.
+    pub caller_name: CallerName,
     /// Whether the primary has replaced the client's request with the empty one, because the
     /// [validator](StateMachine::get_request_validator) or [`StateMachine::check_request_data`] failed, or
     /// because it `exceeds_memory_limit`.
@@ -90,6 +93,7 @@ impl ApplyContext {
             format: CURRENT_FORMAT,
             timeline: TimelineId::NONE,
             caller,
+            caller_name: CallerName::UNKNOWN,
             is_refused: false,
             exceeds_memory_limit: false,
             history_budget_bytes: None,
@@ -187,6 +191,46 @@ impl PartialEq for RequestSelector {
 }
 
 impl Eq for RequestSelector {}
+
+/// Selects the certificates that may read the log. See [`StateMachine::get_log_readers`].
+///
+/// Only clones are equal.
+#[derive(Clone)]
+pub struct CallerSelector(Arc<dyn Fn(ClientIdentity) -> bool + Send + Sync>);
+
+impl CallerSelector {
+    /// Creates a selector of the callers for which `predicate` returns true. It runs in a protocol step, so it must be fast.
+    pub fn new(predicate: impl Fn(ClientIdentity) -> bool + Send + Sync + 'static) -> Self {
+        Self(Arc::new(predicate))
+    }
+
+    /// Returns the result of the predicate for `caller`, or false if it panics.
+    pub fn selects_caller(&self, caller: ClientIdentity) -> bool {
+        catch_unwind(AssertUnwindSafe(|| self.0(caller))).unwrap_or(false)
+    }
+}
+
+impl fmt::Debug for CallerSelector {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("CallerSelector")
+    }
+}
+
+impl PartialEq for CallerSelector {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for CallerSelector {}
+
+/// The result of [`StateMachine::read_restricted`].
+pub enum ReadAnswer {
+    /// The answer, as [`StateMachine::read`] returns one.
+    Ready(Vec<u8>),
+    /// A job, as [`StateMachine::defer_read`] returns one.
+    Deferred(ReadJob),
+}
 
 /// Computes the answer to a query on a background thread. See [`StateMachine::defer_read`].
 pub type ReadJob = Box<dyn FnOnce() -> Result<Vec<u8>, CheckpointError> + Send>;
@@ -530,6 +574,31 @@ pub trait StateMachine {
         let _ = (query, checkpoint);
         Ok(None)
     }
+
+    /// Answers the `query` of a `caller` that may not see the whole state. It is called first for each query, and
+    /// `None` leaves the query to [`defer_read`](Self::defer_read) and [`read`](Self::read). Restrict
+    /// [`get_log_readers`](Self::get_log_readers) too.
+    fn read_restricted(
+        &mut self,
+        caller: ClientIdentity,
+        query: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<Option<ReadAnswer>, CheckpointError> {
+        let _ = (caller, query, checkpoint);
+        Ok(None)
+    }
+
+    /// Returns who may subscribe to the requests in the log, or `None` for every certificate. It is called after each
+    /// batch of entries, so return a clone of a stored selector.
+    fn get_log_readers(&self) -> Option<CallerSelector> {
+        None
+    }
+
+    /// Is called at the op of an operator's `action`, for a state machine that keeps an audit log. The rules of `apply` hold, and
+    /// `finish_request` follows.
+    fn record_operator_action(&mut self, context: &ApplyContext, action: OperatorAction<'_>) {
+        let _ = (context, action);
+    }
 }
 
 /// Answers `query` as a replica does, but on the calling thread. It is meant for tests.
@@ -564,6 +633,7 @@ pub fn validate_request(
     request: &[u8],
     version: u32,
 ) -> Result<(), String> {
+    let validator = validator.filter(|_| Revocation::decode_request(request).is_none());
     catch_unwind(|| validator.map_or(Ok(()), |validator| validator(request, version)))
         .unwrap_or_else(|panic| Err(format!("the validator panicked: {}", describe_panic(&*panic))))
 }
@@ -585,8 +655,9 @@ pub fn describe_panic(panic: &(dyn Any + Send)) -> String {
     text.unwrap_or("the panic payload is not a string").to_owned()
 }
 
-/// Returns whether `caller` is an operator and `request` satisfies [`StateMachine::frees_space`].
+/// Returns whether `caller` is an operator and `request` satisfies [`StateMachine::frees_space`], or revokes a key.
 pub fn is_deletion(frees_space: fn(&[u8]) -> bool, caller: ClientIdentity, request: &[u8]) -> bool {
     caller.get_role() == ClientRole::Operator
-        && catch_unwind(|| frees_space(request)).unwrap_or(false)
+        && (Revocation::decode_request(request).is_some()
+            || catch_unwind(|| frees_space(request)).unwrap_or(false))
 }

@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointError, Snapshot};
+use vsrlog_format::access::OperatorAction;
 use vsrlog_format::memory::{MemoryBudget, RequestMemory};
-use vsrlog_format::types::OpNumber;
+use vsrlog_format::types::{ClientIdentity, OpNumber};
 
 use crate::state_machine::{
-    ApplyContext, PrefetchJob, Prepared, ReadJob, RequestSelector, RequestValidator, StateMachine,
-    StoredData, apply_request,
+    ApplyContext, CallerSelector, PrefetchJob, Prepared, ReadAnswer, ReadJob, RequestSelector,
+    RequestValidator, StateMachine, StoredData, apply_request,
 };
 use crate::timer::Deadline;
 
@@ -146,6 +147,26 @@ pub trait Wrapper {
     /// Forwards [`StateMachine::frees_space`].
     fn frees_space(request: &[u8]) -> bool {
         Self::Inner::frees_space(request)
+    }
+
+    /// Forwards [`StateMachine::read_restricted`].
+    fn read_restricted(
+        &mut self,
+        caller: ClientIdentity,
+        query: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<Option<ReadAnswer>, CheckpointError> {
+        self.get_inner_mut().read_restricted(caller, query, checkpoint)
+    }
+
+    /// Forwards [`StateMachine::get_log_readers`].
+    fn get_log_readers(&self) -> Option<CallerSelector> {
+        self.get_inner().get_log_readers()
+    }
+
+    /// Forwards [`StateMachine::record_operator_action`].
+    fn record_operator_action(&mut self, context: &ApplyContext, action: OperatorAction<'_>) {
+        self.get_inner_mut().record_operator_action(context, action)
     }
 
     /// Forwards [`StateMachine::finish_checkpoint`].
@@ -305,6 +326,23 @@ impl<W: Wrapper> StateMachine for Wrapped<W> {
 
     fn frees_space(request: &[u8]) -> bool {
         W::frees_space(request)
+    }
+
+    fn read_restricted(
+        &mut self,
+        caller: ClientIdentity,
+        query: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<Option<ReadAnswer>, CheckpointError> {
+        self.0.read_restricted(caller, query, checkpoint)
+    }
+
+    fn get_log_readers(&self) -> Option<CallerSelector> {
+        self.0.get_log_readers()
+    }
+
+    fn record_operator_action(&mut self, context: &ApplyContext, action: OperatorAction<'_>) {
+        self.0.record_operator_action(context, action)
     }
 
     fn finish_checkpoint(&mut self) {

@@ -10,6 +10,7 @@ use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
+use crate::access::{CallerName, CommandRecord};
 use crate::digest::ResultDigest;
 use crate::format::ViewParameters;
 use crate::message::DecodeError;
@@ -67,7 +68,7 @@ pub enum EntryKind {
     /// The first entry of every view. The body is the [`ViewParameters`].
     ViewStart = 1,
     /// Creates a session, and ends the one in the header unless that is zero. The body is a
-    /// [`Registration`].
+    /// [`Registration`], followed by the [`CallerName`] of its owner.
     Register = 2,
     /// A client's request. The body is passed to the state machine.
     Request = 3,
@@ -93,6 +94,8 @@ pub enum EntryKind {
     TimeMark = 12,
     /// Certifies a result of an earlier op. The body is a [`ResultDigest`].
     Digest = 13,
+    /// Records who has given a command that changes the cluster, and precedes its effect. The body is a [`CommandRecord`].
+    OperatorCommand = 14,
 }
 
 impl EntryKind {
@@ -327,7 +330,9 @@ impl Entry {
             EntryKind::Request => Some(EntryBody::Request(body)),
             EntryKind::ViewStart => ViewParameters::decode(body).ok().map(EntryBody::ViewStart),
             EntryKind::Register => {
-                Registration::read_from_bytes(body).ok().map(EntryBody::Register)
+                Registration::read_from_prefix(body).ok().and_then(|(registration, name)| {
+                    Some(EntryBody::Register(registration, CallerName::from_bytes(name)?))
+                })
             }
             EntryKind::RefusedRequest => match Checksum::read_from_prefix(body) {
                 Ok((checksum, suffix @ ([] | [MEMORY_REFUSAL_CODE, ..]))) => {
@@ -349,6 +354,8 @@ impl Entry {
                 (body.len() == size_of::<Timestamp>()).then_some(EntryBody::Marker)
             }
             EntryKind::Digest => self.find_digest().map(|_| EntryBody::Marker),
+            EntryKind::OperatorCommand => CommandRecord::decode_body(body)
+                .map(|record| EntryBody::OperatorCommand(Box::new(record))),
             EntryKind::Timer => body.is_empty().then_some(EntryBody::Timer),
             EntryKind::Checkpoint | EntryKind::EpochStart | EntryKind::TimeMark => {
                 body.is_empty().then_some(EntryBody::Marker)
@@ -392,13 +399,15 @@ pub enum EntryBody<'a> {
     /// The primary's settings for the view.
     ViewStart(ViewParameters),
     /// The owner of the new session.
-    Register(Registration),
+    Register(Registration, CallerName),
     /// The membership of the next epoch.
     Reconfigure(Membership),
     /// The units of time by which idle sessions have aged.
     SessionTick(u8),
     /// The state machine's deadline has passed.
     Timer,
+    /// An operator's command.
+    OperatorCommand(Box<CommandRecord>),
     /// The session in the header ends.
     Expire,
     /// An entry of which the executor needs only the header.

@@ -6,6 +6,7 @@
 #[cfg(target_endian = "big")]
 compile_error!("the wire and disk formats are the little-endian memory layouts of their types");
 
+pub mod access;
 pub mod chunk;
 pub mod digest;
 pub mod entry;

@@ -43,6 +43,32 @@ pub enum OperatorCommand {
     SampleStages(StageQuery),
 }
 
+impl OperatorCommand {
+    /// Returns the text that the log keeps of a command with which the primary changes the cluster.
+    pub fn describe_change(&self) -> Option<String> {
+        Some(match self {
+            Self::Handover { view, successor: Some(id) } => {
+                format!("hand over view {view} to replica {id}")
+            }
+            Self::Handover { view, successor: None } => format!("hand over view {view}"),
+            Self::ChangeMembership(MembershipChange { epoch, members, .. }) => {
+                let members = members.iter().map(|member| {
+                    format!("{} {:?} in zone {}", member.id, member.role, member.zone)
+                        .to_lowercase()
+                });
+                format!("end epoch {epoch} with the members {}", Vec::from_iter(members).join(", "))
+            }
+            Self::ResetTime { .. } => "reset log time".to_owned(),
+            Self::SetRollbackTolerance { epoch, tolerance } => {
+                format!("end epoch {epoch} with the rollback tolerance {tolerance}")
+            }
+            Self::TakeCheckpoint | Self::KeepState | Self::MarkTime(_) | Self::SampleStages(_) => {
+                return None;
+            }
+        })
+    }
+}
+
 /// The members of the next epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MembershipChange {

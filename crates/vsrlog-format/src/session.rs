@@ -10,6 +10,7 @@ use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize, Serializer};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::access::CallerName;
 use crate::entry::EntryHeader;
 use crate::format::ViewParameters;
 use crate::types::{
@@ -111,12 +112,23 @@ struct Session {
     /// The unacknowledged replies before one that was too large, in ascending order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     displaced_replies: Vec<(RequestNumber, RetainedReply)>,
+    #[serde(default, skip_serializing_if = "CallerName::is_empty")]
+    owner_name: CallerName,
 }
 
 impl Session {
     fn new(registration: Registration) -> Self {
         let (last_request, chain, active_at_units, replies, displaced_replies) = Default::default();
-        Self { registration, last_request, chain, active_at_units, replies, displaced_replies }
+        let owner_name = CallerName::UNKNOWN;
+        Self {
+            registration,
+            last_request,
+            chain,
+            active_at_units,
+            replies,
+            displaced_replies,
+            owner_name,
+        }
     }
 
     /// Drops all but the last `retained_count` replies, and returns the bytes charged for them.
@@ -199,8 +211,13 @@ impl SessionTable {
         &mut self,
         id: SessionId,
         registration: Registration,
+        owner_name: CallerName,
     ) -> Result<(), SessionError> {
-        let session = Session { active_at_units: self.elapsed_units, ..Session::new(registration) };
+        let session = Session {
+            active_at_units: self.elapsed_units,
+            owner_name,
+            ..Session::new(registration)
+        };
         let replaced = self.sessions.insert(id, Arc::new(session));
         replaced.map_or(Ok(()), |_| Err(SessionError::Duplicate(id)))
     }
@@ -229,14 +246,17 @@ impl SessionTable {
     }
 
     /// Checks that the request with `header` is the next one of its session, and returns the owner.
-    pub fn check_request(&self, header: &EntryHeader) -> Result<ClientIdentity, SessionError> {
+    pub fn check_request(
+        &self,
+        header: &EntryHeader,
+    ) -> Result<(ClientIdentity, CallerName), SessionError> {
         let session =
             self.sessions.get(&header.session).ok_or(SessionError::Missing(header.session))?;
         let (expected, actual) = (session.last_request + 1, header.request_number);
         if actual != expected {
             return Err(SessionError::WrongNumber { expected, actual });
         }
-        Ok(session.registration.owner)
+        Ok((session.registration.owner, session.owner_name))
     }
 
     /// Records the execution of a checked request. `request_checksum` is `None` in the first format, which
@@ -436,7 +456,7 @@ mod tests {
     fn create_table() -> SessionTable {
         let mut table = SessionTable { max_reply_bytes: 1 << 20, ..SessionTable::default() };
         let registration = Registration { nonce: 1.into(), owner: ClientIdentity::default() };
-        table.register_session(SESSION, registration).unwrap();
+        table.register_session(SESSION, registration, CallerName::UNKNOWN).unwrap();
         for (number, reply) in (1..).zip([Some("first"), None, Some("third")]) {
             record_reply(&mut table, number.into(), number, reply);
         }

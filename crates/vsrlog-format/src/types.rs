@@ -161,6 +161,10 @@ define_integer! {
     ConnectionId(u64)
 }
 define_integer! {
+    /// Tells the keys of one [`ClientIdentity`] apart. Zero stands for a client inside the replica's process.
+    KeyTag(u32)
+}
+define_integer! {
     /// Wall-clock time in nanoseconds since the Unix epoch.
     Timestamp(u64)
 }
@@ -237,8 +241,17 @@ impl fmt::Display for ClientRole {
 }
 
 impl ClientIdentity {
-    /// The identity of every reader. A reader owns no session, so its name is not needed.
+    /// The identity of a reader without a name.
     pub const READER: Self = Self([0xfe; 16]);
+    /// The number of first bytes that every reader shares with [`Self::READER`].
+    const READER_PREFIX_SIZE: usize = 6;
+
+    /// Returns the identity of the reader with `name_hash`.
+    pub fn new_reader(name_hash: u128) -> Self {
+        let mut identity = Self::from(name_hash);
+        identity.0[..Self::READER_PREFIX_SIZE].fill(Self::READER.0[0]);
+        identity
+    }
 
     /// Returns the identity with `name_hash`, of which the lowest bit is replaced by the role.
     pub fn new(name_hash: u128, is_operator: bool) -> Self {
@@ -249,7 +262,9 @@ impl ClientIdentity {
     pub fn get_role(self) -> ClientRole {
         match self.0[0] & 1 {
             1 => ClientRole::Operator,
-            _ if self == Self::READER => ClientRole::Reader,
+            _ if self.0.starts_with(&Self::READER.0[..Self::READER_PREFIX_SIZE]) => {
+                ClientRole::Reader
+            }
             _ => ClientRole::Client,
         }
     }

@@ -198,7 +198,8 @@ fn create_samples() -> Vec<Message> {
                 identity: ClientIdentity::new(2, false),
                 session: SessionId(3),
                 number: RequestNumber(5),
-                acknowledged: RequestNumber(4),
+                unacknowledged_count: 1,
+                key_tag: vsrlog_format::access::KeyTag(7),
                 recipients: ReplicaSet(6),
                 copy_recipients: ReplicaSet(2),
             },
@@ -216,7 +217,7 @@ fn create_samples() -> Vec<Message> {
         Payload::ForwardedChecksum(
             ForwardedRequest::new(
                 1,
-                ClientIdentity([1; 16]),
+                (ClientIdentity([1; 16]), Default::default()),
                 Request::new(session, number, number - 1),
                 ReplicaSet(3),
             ),
@@ -232,7 +233,7 @@ fn create_samples() -> Vec<Message> {
         Payload::ForwardedAnnouncement(
             ForwardedRequest::new(
                 0,
-                ClientIdentity([1; 16]),
+                (ClientIdentity([1; 16]), Default::default()),
                 Request::new(session, number, number - 1),
                 ReplicaSet(3),
             ),

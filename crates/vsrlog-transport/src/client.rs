@@ -253,7 +253,7 @@ impl ClientTransport {
             sink(match event {
                 LinkEvent::Messages(_, batch) => ClientEvent::Messages(to_replica(link), batch),
                 LinkEvent::Silent => ClientEvent::Silent(to_replica(link)),
-                LinkEvent::Connected(_, state_machine) => {
+                LinkEvent::Connected(_, _, state_machine) => {
                     sink(ClientEvent::Identified(state_machine));
                     ClientEvent::Connected(to_replica(link))
                 }

@@ -71,6 +71,10 @@ pub enum ConnectionError {
     PeerKeyRevoked { epoch: Epoch },
     #[error("the local key is that of a replica that was removed by epoch {epoch}")]
     OwnKeyRevoked { epoch: Epoch },
+    #[error("an operator has revoked the peer's key")]
+    PeerKeyListed,
+    #[error("an operator has revoked the key of the local certificate; issue another one")]
+    OwnKeyListed,
     #[error("{}", describe_version_mismatch(*.0))]
     UnsupportedVersion(u16),
     #[error("the role of the certificate does not permit this connection")]
@@ -120,6 +124,7 @@ impl ConnectionError {
                 | Self::WrongReplica { .. }
                 | Self::WrongNode { .. }
                 | Self::PeerKeyRevoked { .. }
+                | Self::PeerKeyListed
                 | Self::Protocol(_)
         )
     }
@@ -142,6 +147,8 @@ impl ConnectionError {
                 | Self::DuplicateReplica
                 | Self::PeerKeyRevoked { .. }
                 | Self::OwnKeyRevoked { .. }
+                | Self::PeerKeyListed
+                | Self::OwnKeyListed
                 | Self::UnsupportedVersion(_)
                 | Self::RoleNotPermitted
                 | Self::GroupNotPermitted

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 
 use foldhash::HashMap;
+use vsrlog_format::access::Revocation;
 use vsrlog_format::message::{Message, TrafficClass};
 use vsrlog_format::route::NodeId;
 use vsrlog_format::types::{BootId, ClusterId, ConnectionId, ReplicaId, StateMachineName};
@@ -180,6 +181,21 @@ impl ReplicaTransport {
                 mailbox.push_command(Command::CloseGroup(group_id));
             }
         }
+    }
+
+    /// Refuses the keys of `revocations`. Those of the catalog, whose name is empty, apply to every group of the node.
+    pub fn revoke_keys(&self, revocations: &[Revocation]) {
+        let is_tenant = self.owner.group_name.as_ref().is_some_and(|name| !name.is_empty());
+        let group_id = is_tenant.then_some(self.owner.cluster_id);
+        self.owner.replica_keys.revocations.insert_keys(group_id, revocations.iter().copied());
+    }
+
+    /// Returns the revocations of this group if any key was revoked since `generation`, and advances that.
+    pub fn poll_revocations(&self, generation: &mut u64) -> Option<Vec<Revocation>> {
+        let list = &self.owner.replica_keys.revocations;
+        let current = list.get_generation();
+        (std::mem::replace(generation, current) != current)
+            .then(|| list.list_revocations(self.owner.cluster_id))
     }
 
     /// Returns the transport of the group's node.

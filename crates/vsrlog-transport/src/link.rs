@@ -25,7 +25,7 @@ pub(crate) type LinkId = u64;
 
 pub(crate) enum LinkEvent<'a> {
     /// With a replica, the name is that of its state machine.
-    Connected(&'a Identity, StateMachineName),
+    Connected(&'a Identity, vsrlog_format::access::KeyTag, StateMachineName),
     /// The connection ended, or a dial failed with another error than the previous one.
     Disconnected(ConnectionError),
     /// See [`crate::ClientEvent::Silent`].

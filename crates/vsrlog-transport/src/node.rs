@@ -164,7 +164,7 @@ pub enum ReplicaEvent {
     /// An authenticated replica has refused the local key, because its owner is no member of this epoch.
     KeyRevoked(Epoch),
     /// A client or an operator connected. This precedes its messages.
-    ClientConnected(ClientAddress, Identity),
+    ClientConnected(ClientAddress, Identity, vsrlog_format::access::KeyTag),
     /// The connection ended. This follows its messages.
     ClientDisconnected(ConnectionId),
     /// A network thread ended, and its connections will not recover. The replica should stop.
@@ -802,9 +802,9 @@ pub(crate) fn convert_client_event(connection: ConnectionId, event: LinkEvent<'_
         LinkEvent::Messages(identity, batch) => {
             ReplicaEvent::ClientMessages(ClientAddress { connection, identity }, batch)
         }
-        LinkEvent::Connected(peer, _) => {
+        LinkEvent::Connected(peer, key_tag, _) => {
             let address = ClientAddress { connection, identity: peer.to_client_identity() };
-            ReplicaEvent::ClientConnected(address, peer.clone())
+            ReplicaEvent::ClientConnected(address, peer.clone(), key_tag)
         }
         LinkEvent::Silent | LinkEvent::DataArriving | LinkEvent::RequestInTransit => {
             unreachable!("only the profile `ClientDialer` reports it")

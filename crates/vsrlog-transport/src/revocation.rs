@@ -19,6 +19,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::certificates::{Credentials, Identity, KeyFingerprint};
 use crate::error::ConnectionError;
+use crate::revoked_keys::RevocationList;
 
 /// A record on the wire and on disk.
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -60,6 +61,8 @@ pub struct ReplicaKeys {
     table: Mutex<KeyTable>,
     /// Changed only while `table` is locked.
     generation: AtomicU64,
+    /// The keys of any role that an operator has revoked.
+    pub revocations: RevocationList,
 }
 
 impl ReplicaKeys {

@@ -1,6 +1,7 @@
 """Blocking and asyncio clients for the fernhollow ledger."""
 
 from .._native import MAX_BATCH_SIZE, generate_transfer_id
+from .access import AuditEvent, AuditPage, Grant, Permission
 from .client import AsyncLedgerClient, LedgerClient
 from .layouts import (
     ACCOUNT_DTYPE,
@@ -86,12 +87,16 @@ __all__ = [
     "AccountUpdate",
     "Amounts",
     "AsyncLedgerClient",
+    "AuditEvent",
+    "AuditPage",
     "BatchReply",
     "ExportedBuffer",
     "ExportedTransfer",
+    "Grant",
     "Hold",
     "LedgerClient",
     "LedgerTotals",
+    "Permission",
     "Presence",
     "StatementPage",
     "StatementRow",

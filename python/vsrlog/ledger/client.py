@@ -8,6 +8,7 @@ from ..buffers import Buffer
 from ..call import Call
 from ..session import AsyncSession, Session, make_blocking
 from ..subscription import AsyncSubscription, Position, Subscription
+from .access import AuditPage, Grant, convert_audit_page, convert_grants
 from .account_export import AccountExport, AsyncAccountExport
 from .layouts import (
     ACCOUNT_DTYPE,
@@ -102,6 +103,11 @@ class AsyncLedgerClient(AsyncSession):
         operation = _native.list_holds(self._session, account_id, after_id, max_count, replica)
         return self._create_call(operation, lambda data: list(filter(None, decode_holds(data))))
 
+    def find_hold_release(self, id: int) -> Call[TransferState]:
+        """Read the post, the void or the expiry that has ended a hold, unless that is open."""
+        operation = _native.find_hold_release(self._session, id)
+        return self._create_call(operation, lambda data: next(iter(decode_transfer_states(data))))
+
     def lookup_references(
         self, ledger: int, references: Iterable[int] | Buffer, *, replica: int | None = None
     ) -> Call[BatchReply[int | None]]:
@@ -185,14 +191,16 @@ class AsyncLedgerClient(AsyncSession):
         self,
         start: int | Position,
         *,
+        last_op: int | None = None,
         replica: int | None = None,
         allow_incomplete: bool = False,
     ) -> AsyncSubscription[ExportedTransfer]:
         """Return the decided transfers of all clients from the op or position `start` on.
 
+        With `last_op`, the export ends after that op, which `find_op_before_time` gives for a time.
         With `allow_incomplete`, ops from which release 0.1.0 discarded transfers are no error.
         """
-        arguments = (self._session, replica, allow_incomplete, False)
+        arguments = (self._session, replica, allow_incomplete, False, last_op)
         subscribe = partial(_native.subscribe_to_transfers, *arguments)
         return AsyncSubscription(
             subscribe,
@@ -205,11 +213,12 @@ class AsyncLedgerClient(AsyncSession):
         self,
         start: int | Position,
         *,
+        last_op: int | None = None,
         replica: int | None = None,
         allow_incomplete: bool = False,
     ) -> AsyncSubscription[ExportedBuffer]:
         """Like `export_transfers`, with thousands of transfers in each item."""
-        arguments = (self._session, replica, allow_incomplete, True)
+        arguments = (self._session, replica, allow_incomplete, True, last_op)
         subscribe = partial(_native.subscribe_to_transfers, *arguments)
         return AsyncSubscription(
             subscribe,
@@ -225,6 +234,38 @@ class AsyncLedgerClient(AsyncSession):
     def find_op_before_time(self, timestamp_ns: int) -> Call[int]:
         """Return the op after which the accounts had their totals of `timestamp_ns`."""
         return self._create_call(_native.find_op_before_time(self._session, timestamp_ns), int)
+
+    def set_grant(self, subject: str, grant: Grant) -> Call[None]:
+        """Replace the grant of `client:NAME`, `reader:NAME` or `default`, as an operator."""
+        operation = _native.set_grant(self._session, subject, grant.permissions, grant.ledgers)
+        return self._create_call(operation, lambda _: None)
+
+    def remove_grant(self, subject: str) -> Call[None]:
+        """Remove a grant, so that the default applies. Without one, everything is permitted."""
+        return self._create_call(_native.remove_grant(self._session, subject), lambda _: None)
+
+    def list_grants(self) -> Call[dict[str, Grant]]:
+        """Read all grants by their subjects."""
+        return self._create_call(_native.list_grants(self._session), convert_grants)
+
+    def list_events(
+        self,
+        first_op: int | None = None,
+        *,
+        last_op: int | None = None,
+        account_id: int | None = None,
+        caller: str | None = None,
+        from_time_ns: int | None = None,
+        to_time_ns: int | None = None,
+    ) -> Call[AuditPage]:
+        """Read the first matching events of the audit log. A deleted `first_op` is an error."""
+        bounds = ((first_op, last_op), (from_time_ns, to_time_ns))
+        operation = _native.list_events(self._session, *bounds, account_id, caller)
+        return self._create_call(operation, convert_audit_page)
+
+    def lookup_callers(self, ops: Iterable[int]) -> Call[list[str | None]]:
+        """Read who submitted the decided transfers of `ops`, or `None` before release 0.3.0."""
+        return self._create_call(_native.lookup_callers(self._session, list(ops)), list)
 
     def delete_history(self, first_op: int) -> Call[bool]:
         """Permanently delete the transfers before `first_op`, and return whether there were any.
@@ -247,6 +288,7 @@ class LedgerClient(Session[AsyncLedgerClient]):
     update_accounts = make_blocking(AsyncLedgerClient.update_accounts)
     list_holds = make_blocking(AsyncLedgerClient.list_holds)
     lookup_holds = make_blocking(AsyncLedgerClient.lookup_holds)
+    find_hold_release = make_blocking(AsyncLedgerClient.find_hold_release)
     lookup_references = make_blocking(AsyncLedgerClient.lookup_references)
     get_table_usage = make_blocking(AsyncLedgerClient.get_table_usage)
     set_table_limits = make_blocking(AsyncLedgerClient.set_table_limits)
@@ -254,6 +296,11 @@ class LedgerClient(Session[AsyncLedgerClient]):
     find_op_at_time = make_blocking(AsyncLedgerClient.find_op_at_time)
     find_op_before_time = make_blocking(AsyncLedgerClient.find_op_before_time)
     delete_history = make_blocking(AsyncLedgerClient.delete_history)
+    set_grant = make_blocking(AsyncLedgerClient.set_grant)
+    remove_grant = make_blocking(AsyncLedgerClient.remove_grant)
+    list_grants = make_blocking(AsyncLedgerClient.list_grants)
+    list_events = make_blocking(AsyncLedgerClient.list_events)
+    lookup_callers = make_blocking(AsyncLedgerClient.lookup_callers)
     get_statement = make_blocking(AsyncLedgerClient.get_statement)
     continue_statement = make_blocking(AsyncLedgerClient.continue_statement)
     get_trial_balance = make_blocking(AsyncLedgerClient.get_trial_balance)
@@ -268,6 +315,7 @@ class LedgerClient(Session[AsyncLedgerClient]):
         self,
         start: int | Position,
         *,
+        last_op: int | None = None,
         replica: int | None = None,
         allow_incomplete: bool = False,
     ) -> Subscription[ExportedTransfer]:
@@ -276,6 +324,7 @@ class LedgerClient(Session[AsyncLedgerClient]):
         return Subscription(
             export(
                 start,
+                last_op=last_op,
                 replica=replica,
                 allow_incomplete=allow_incomplete,
             )
@@ -285,6 +334,7 @@ class LedgerClient(Session[AsyncLedgerClient]):
         self,
         start: int | Position,
         *,
+        last_op: int | None = None,
         replica: int | None = None,
         allow_incomplete: bool = False,
     ) -> Subscription[ExportedBuffer]:
@@ -293,6 +343,7 @@ class LedgerClient(Session[AsyncLedgerClient]):
         return Subscription(
             export(
                 start,
+                last_op=last_op,
                 replica=replica,
                 allow_incomplete=allow_incomplete,
             )

@@ -134,6 +134,8 @@ class Hold(NamedTuple):
     remaining_amount: int
     ledger: int
     code: int
+    expiry_time_ns: int = 0
+    """The earliest log time at which it expires, or 0 if it never does. An outage postpones it."""
 
 
 class TableLimits(NamedTuple):
@@ -211,6 +213,7 @@ class TransferResult(IntEnum):
     REFERENCE_LIMIT_REACHED = 31
     MEMORY_LIMIT_REACHED = 32
     ACCOUNT_HAS_TRANSFERS = 33
+    NOT_GRANTED = 34
 
 
 class AccountState(NamedTuple):

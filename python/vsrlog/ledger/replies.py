@@ -115,7 +115,7 @@ def _decode_integer(data: bytes) -> int:
 
 
 def decode_holds(data: bytes) -> Iterable[Hold | None]:
-    for fields in struct.iter_unpack("<16s16s16sQIH2x", data):
+    for fields in struct.iter_unpack("<16s16s16sQIH2xQ8x", data):
         hold = Hold._make((*map(_decode_integer, fields[:3]), *fields[3:]))
         yield hold if hold.debit_account_id else None
 

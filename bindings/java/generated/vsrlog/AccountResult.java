@@ -34,7 +34,7 @@ public enum AccountResult {
     BALANCE_MUST_BE_ZERO(12),
     /** The account to close has an open hold. */
     ACCOUNT_HAS_OPEN_HOLDS(13),
-    /** Only an operator may set overdraft_granted, or raise the overdraft_limit of an account that has neither that control nor accepts_overdraft. */
+    /** Only an operator may set overdraft_granted, or raise the overdraft_limit of an account that has neither that control nor accepts_overdraft, and a grant can withhold every raise. */
     OVERDRAFT_NOT_PERMITTED(14);
 
     static final int BYTES = 1;

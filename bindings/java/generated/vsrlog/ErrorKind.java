@@ -18,7 +18,7 @@ public enum ErrorKind {
     TIMEOUT(4),
     /** An argument is invalid, or the batch is too large. */
     INVALID_REQUEST(5),
-    /** The certificate lacks the role that the call needs. */
+    /** The certificate lacks the role or the grant that the call needs. */
     NOT_PERMITTED(6),
     /** Incomplete calls hold the maximum number of bytes. */
     QUEUE_FULL(7),
@@ -39,7 +39,9 @@ public enum ErrorKind {
     /** The last record is not the expected one. It has the position of the error. */
     POSITION_MISMATCH(15),
     /** The account of a statement does not exist. */
-    ACCOUNT_NOT_FOUND(16);
+    ACCOUNT_NOT_FOUND(16),
+    /** The export has returned its last item. */
+    END_OF_EXPORT(17);
 
     static final int BYTES = 1;
     private static final ErrorKind[] VALUES_BY_CODE = new ErrorKind[256];

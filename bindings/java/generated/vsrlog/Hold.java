@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
  * @param remainingAmount What has not been posted.
  * @param ledger The ledger of both accounts.
  * @param code The code of its pending transfer.
+ * @param expiryTimeNs The earliest log time at which it expires, in Unix nanoseconds, or 0 if it never does. An outage postpones that.
  */
 public record Hold(
         Uint128 id,
@@ -20,9 +21,10 @@ public record Hold(
         Uint128 creditAccountId,
         long remainingAmount,
         int ledger,
-        int code) {
+        int code,
+        long expiryTimeNs) {
 
-    static final int BYTES = 64;
+    static final int BYTES = 80;
 
     /** Checks the fields. */
     public Hold {
@@ -39,7 +41,8 @@ public record Hold(
                 Uint128.readFrom(buffer, offset + 32),
                 buffer.getLong(offset + 48),
                 buffer.getInt(offset + 56),
-                buffer.getShort(offset + 60) & 65535);
+                buffer.getShort(offset + 60) & 65535,
+                buffer.getLong(offset + 64));
     }
 
     void writeTo(ByteBuffer buffer, int offset) {
@@ -49,5 +52,6 @@ public record Hold(
         buffer.putLong(offset + 48, remainingAmount);
         buffer.putInt(offset + 56, ledger);
         buffer.putShort(offset + 60, (short) code);
+        buffer.putLong(offset + 64, expiryTimeNs);
     }
 }

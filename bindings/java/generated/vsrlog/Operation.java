@@ -12,7 +12,7 @@ enum Operation {
     WAIT_FOR_CAPACITY(2),
     /** Frees handle, and fails its incomplete fetch. It does not release the log of a writer. */
     FREE_HANDLE(3),
-    /** Returns the next records of the subscription handle, or the next TransferStates of the export handle. It reads flags. A handle has at most one incomplete fetch. */
+    /** Returns the next records of the subscription handle, or the next items of the export handle. It reads flags. A handle has at most one incomplete fetch. After the last item of an export, it fails with EndOfExport. */
     FETCH_BATCH(4),
     /** Appends all records or none, through the writer handle if that is not 0. It returns the first position. */
     APPEND(32),
@@ -58,14 +58,32 @@ enum Operation {
     GET_SUMMARY(72),
     /** Returns the position from which an export has the transfers since timestamp_ns. */
     FIND_OP_AT_TIME(73),
-    /** Creates the handle of an export from position with flags, which is usable at once. */
+    /** Creates the handle of an export of TransferStates from position with flags, which is usable at once. The items are empty, or the last op of the export as a uint64_t. */
     EXPORT_TRANSFERS(74),
     /** Takes a StatementQuery, and returns a StatementHeader, a cursor and up to max_count StatementRows. */
     GET_STATEMENT(75),
     /** Like GetStatement, but takes the cursor of the previous page. */
     CONTINUE_STATEMENT(76),
     /** Takes the id of an account, or 0 for all accounts, and the id of the previous page's last hold, or 0. It returns up to max_count open Holds, and fewer end the list. */
-    LIST_HOLDS(77);
+    LIST_HOLDS(77),
+    /** Sets a grant of the Permissions in flags. The items are max_count ledgers as uint32_t, of which none stands for all, followed by the subject: client:NAME, reader:NAME or default. */
+    SET_GRANT(78),
+    /** Removes the grant of the subject in the items. */
+    REMOVE_GRANT(79),
+    /** Returns for each grant its subject as a text, and then as uint32_t its permissions, its number of ledgers and those. */
+    LIST_GRANTS(80),
+    /** Takes an AuditFilter, followed by a caller or by nothing. It returns the first op of the next page. Each event is its op and its timestamp as uint64_t, its caller and its action as texts, its number of details as a uint32_t, and the name and the value of each as texts. */
+    LIST_EVENTS(81),
+    /** Takes the ops of decided transfers as uint64_t, and returns the caller of each as a text, which is empty if it is unknown. */
+    LOOKUP_CALLERS(82),
+    /** Returns the op after which the accounts had their totals of timestamp_ns. */
+    FIND_OP_BEFORE_TIME(83),
+    /** Returns the LedgerTotals of each ledger, exactly after the op of position. */
+    GET_TRIAL_BALANCE(84),
+    /** Creates the handle of an export of all AccountStates exactly after the op of position, which is usable at once. */
+    EXPORT_ACCOUNTS(85),
+    /** Takes the id of a hold, and returns the TransferState of the post, the void or the expiry that has ended it. That is not found if the hold is open or has never existed. */
+    FIND_HOLD_RELEASE(86);
 
     static final int BYTES = 1;
     private static final Operation[] VALUES_BY_CODE = new Operation[256];

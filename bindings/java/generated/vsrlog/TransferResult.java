@@ -74,6 +74,8 @@ public enum TransferResult {
     MEMORY_LIMIT_REACHED(32),
     /** An import books an opening balance to an account that already has a transfer. */
     ACCOUNT_HAS_TRANSFERS(33),
+    /** The grant of this certificate's name does not permit this transfer or its chain; this attempt does not decide the id. */
+    NOT_GRANTED(34),
     /** The transfer was not found, or release 0.1.0 did not keep its result. */
     UNKNOWN(255);
 

@@ -78,6 +78,13 @@ final class Codec {
         }
     }
 
+    /** Reads a size, and a text of that size. */
+    static String readText(ByteBuffer data) {
+        byte[] bytes = new byte[data.getInt()];
+        data.get(bytes);
+        return new String(bytes, StandardCharsets.UTF_8);
+    }
+
     static Void decodeNothing(Completion header, ByteBuffer data) {
         return null;
     }

@@ -2,7 +2,9 @@ package vsrlog;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -117,6 +119,14 @@ public final class LedgerClient implements AutoCloseable {
                 (header, data) -> Codec.decodeItems(data, Hold.BYTES, Hold::readFrom));
     }
 
+    /** Reads the post, the void or the expiry that has ended a hold. It is not found if the hold is open or has never existed. */
+    public CompletableFuture<TransferState> findHoldRelease(Uint128 id) {
+        return session.startCall(
+                Operation.FIND_HOLD_RELEASE,
+                encodeIds(Codec.NO_ARGUMENTS, List.of(id)),
+                (header, data) -> TransferState.readFrom(data, data.position()));
+    }
+
     /** Reads the id of the transfer that has each unique reference in {@code ledger}, if that is remembered. */
     public CompletableFuture<BatchReply<Optional<Uint128>>> lookupReferences(int ledger, List<Uint128> references) {
         return session.startCall(
@@ -157,12 +167,90 @@ public final class LedgerClient implements AutoCloseable {
 
     /** Returns the decided transfers from a position on. Each id appears once, with its first result. */
     public Subscription<TransferState> exportTransfers(Position from) {
-        return openExport(from, 0);
+        return openExport(from, 0, -1);
     }
 
     /** Like {@link #exportTransfers}, with what remains of the ops from which release 0.1.0 may have discarded some. */
     public Subscription<TransferState> exportIncompleteTransfers(Position from) {
-        return openExport(from, Arguments.ALLOW_INCOMPLETE);
+        return openExport(from, Arguments.ALLOW_INCOMPLETE, -1);
+    }
+
+    /** Like {@link #exportTransfers}, but ends with the transfers of {@code lastOp}. */
+    public Subscription<TransferState> exportTransfersUntil(Position from, long lastOp) {
+        Codec.checkRange("lastOp", lastOp, Long.MAX_VALUE);
+        return openExport(from, 0, lastOp);
+    }
+
+    /** Yields the op after which the accounts had their totals of a time in Unix nanoseconds. */
+    public CompletableFuture<Long> findOpBeforeTime(long timestampNs) {
+        Arguments arguments = Arguments.builder().timestampNs(timestampNs).build();
+        return session.startCall(Operation.FIND_OP_BEFORE_TIME, arguments, (header, data) -> header.position().op());
+    }
+
+    /** Adds up all accounts of each ledger, exactly after {@code op}. */
+    public CompletableFuture<List<LedgerTotals>> getTrialBalance(long op) {
+        return session.startCall(
+                Operation.GET_TRIAL_BALANCE,
+                encodeOp(op),
+                (header, data) -> Codec.decodeItems(data, LedgerTotals.BYTES, LedgerTotals::readFrom));
+    }
+
+    /** Returns all accounts in the order of their creation, with their totals exactly after {@code op}. */
+    public Subscription<AccountState> exportAccounts(long op) {
+        return new Subscription<>(
+                session,
+                Operation.EXPORT_ACCOUNTS,
+                encodeOp(op),
+                (header, data) -> Codec.decodeItems(data, AccountState.BYTES, AccountState::readFrom));
+    }
+
+    /**
+     * Replaces the grant of {@code subject}, which is {@code client:NAME}, {@code reader:NAME} or {@code default}. It
+     * needs the operator's role.
+     */
+    public CompletableFuture<Void> setGrant(String subject, Grant grant) {
+        byte[] text = Codec.encodeText(subject);
+        int ledgerCount = grant.ledgers().size();
+        Arguments arguments = Arguments.builder().maxCount(ledgerCount).flags(grant.permissions()).build();
+        ByteBuffer request = Codec.allocateRequest(arguments, (long) Integer.BYTES * ledgerCount + text.length);
+        grant.ledgers().forEach(request::putInt);
+        return session.startCall(Operation.SET_GRANT, request.put(text), Codec::decodeNothing);
+    }
+
+    /** Removes the grant of {@code subject}, so that the default applies. Without a default, everything is permitted. */
+    public CompletableFuture<Void> removeGrant(String subject) {
+        byte[] text = Codec.encodeText(subject);
+        ByteBuffer request = Codec.allocateRequest(Codec.NO_ARGUMENTS, text.length).put(text);
+        return session.startCall(Operation.REMOVE_GRANT, request, Codec::decodeNothing);
+    }
+
+    /** Reads all grants by their subjects. */
+    public CompletableFuture<Map<String, Grant>> listGrants() {
+        return session.startCall(Operation.LIST_GRANTS, Codec.NO_ARGUMENTS, Grant::decodeResult);
+    }
+
+    /** Reads the first events that match {@code filter} and, unless it is empty, have {@code caller}. */
+    public CompletableFuture<AuditPage> listEvents(AuditFilter filter, String caller) {
+        byte[] text = Codec.encodeText(caller);
+        ByteBuffer request = Codec.allocateRequest(Codec.NO_ARGUMENTS, AuditFilter.BYTES + text.length);
+        filter.writeTo(request, Arguments.BYTES);
+        request.position(Arguments.BYTES + AuditFilter.BYTES).put(text);
+        return session.startCall(Operation.LIST_EVENTS, request, AuditPage::decodeResult);
+    }
+
+    /**
+     * Reads who submitted the transfers of each of {@code ops}, which must be those of decided transfers. The result is
+     * empty for an op of a release before 0.3.0.
+     */
+    public CompletableFuture<List<Optional<String>>> lookupCallers(List<Long> ops) {
+        ByteBuffer request = Codec.encodeItems(Codec.NO_ARGUMENTS, ops, Long.BYTES, (op, buffer, offset) -> buffer.putLong(offset, op));
+        return session.startCall(Operation.LOOKUP_CALLERS, request, (header, data) -> {
+            List<Optional<String>> callers = new ArrayList<>();
+            while (data.hasRemaining()) {
+                callers.add(Optional.of(Codec.readText(data)).filter(caller -> !caller.isEmpty()));
+            }
+            return List.copyOf(callers);
+        });
     }
 
     /** Completes when the client has room for a call of any size, which avoids {@link ErrorKind#QUEUE_FULL}. */
@@ -176,11 +264,12 @@ public final class LedgerClient implements AutoCloseable {
         session.closeSession();
     }
 
-    private Subscription<TransferState> openExport(Position from, int flags) {
+    /** The library reads a {@code lastOp} of -1 as the highest op. */
+    private Subscription<TransferState> openExport(Position from, int flags, long lastOp) {
         return new Subscription<>(
                 session,
                 Operation.EXPORT_TRANSFERS,
-                Arguments.builder().position(from).flags(flags).build(),
+                Codec.allocateRequest(Arguments.builder().position(from).flags(flags).build(), Long.BYTES).putLong(lastOp),
                 (header, data) -> Codec.decodeItems(data, TransferState.BYTES, TransferState::readFrom));
     }
 
@@ -191,6 +280,11 @@ public final class LedgerClient implements AutoCloseable {
             Codec.checkRange("amount", transfer.amount(), Long.MAX_VALUE);
         }
         Codec.checkRange("timeoutS", transfer.timeoutS(), Integer.MAX_VALUE);
+    }
+
+    private static Arguments encodeOp(long op) {
+        Codec.checkRange("op", op, Long.MAX_VALUE);
+        return Arguments.builder().position(new Position(op, 0)).build();
     }
 
     private static Arguments encodeRowCount(int maxRowCount) {

@@ -54,10 +54,10 @@ final class Session {
     }
 
     /** Starts an operation whose handle is usable at once, and returns that handle. */
-    long openHandle(Operation operation, Arguments arguments) {
+    long openHandle(Operation operation, ByteBuffer request) {
         long callId = lastCallId.incrementAndGet();
         PendingCall<Void> call = new PendingCall<>(Codec::decodeNothing, PendingCall.IGNORE_FAILURE);
-        startCall(callId, operation, Codec.allocateRequest(arguments, 0), call);
+        startCall(callId, operation, request, call);
         return callId;
     }
 

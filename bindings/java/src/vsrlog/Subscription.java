@@ -1,5 +1,6 @@
 package vsrlog;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,14 +25,27 @@ public final class Subscription<T> implements AutoCloseable {
      * without items once the outage is over.
      */
     private boolean isRetry;
+    private boolean isFinished;
 
     Subscription(Session session, Operation operation, Arguments arguments, Codec.Decoder<List<T>> decoder) {
+        this(session, operation, Codec.allocateRequest(arguments, 0), decoder);
+    }
+
+    Subscription(Session session, Operation operation, ByteBuffer request, Codec.Decoder<List<T>> decoder) {
         this.session = session;
-        this.handle = session.openHandle(operation, arguments);
+        this.handle = session.openHandle(operation, request);
         this.decoder = decoder;
     }
 
-    /** Waits for the next item, without a limit while the log is idle, and returns it with all that came with it. */
+    /** Returns whether a call has returned an empty list because an export has reached its end. */
+    public boolean isFinished() {
+        return isFinished;
+    }
+
+    /**
+     * Waits for the next item, without a limit while the log is idle, and returns it with all that came with it. The
+     * list is empty after the last item of an export with an end.
+     */
     public List<T> nextBatch() throws InterruptedException {
         return nextBatch(Duration.ofNanos(Long.MAX_VALUE));
     }
@@ -41,7 +55,7 @@ public final class Subscription<T> implements AutoCloseable {
         long timeoutNs = Math.max(0, TimeUnit.NANOSECONDS.convert(timeout));
         long startTimeNs = System.nanoTime();
         List<T> batch = awaitFetch(timeoutNs);
-        if (batch.isEmpty() && fetch == null) {
+        if (batch.isEmpty() && fetch == null && !isFinished) {
             return awaitFetch(timeoutNs - (System.nanoTime() - startTimeNs));
         }
         return batch;
@@ -62,8 +76,12 @@ public final class Subscription<T> implements AutoCloseable {
             return List.of();
         } catch (ExecutionException error) {
             // After any other failure a fetched batch is lost, so the subscription must not continue.
-            if (error.getCause() instanceof VsrlogException) {
+            if (error.getCause() instanceof VsrlogException cause) {
                 fetch = null;
+                isFinished = cause.getKind() == ErrorKind.END_OF_EXPORT;
+                if (isFinished) {
+                    return List.of();
+                }
             }
             throw VsrlogException.unwrapCause(error);
         }

@@ -83,8 +83,17 @@ pub struct AccountExport {
 }
 
 impl AccountExport {
-    /// Returns up to 32,768 accounts, or `None` after the last one. An error or a cancelled call loses nothing.
+    /// Returns 1 to 32,768 accounts, or `None` after the last one. An error or a cancelled call loses nothing.
     pub async fn next_batch(&mut self) -> Result<Option<Vec<AccountState>>, LedgerError> {
+        loop {
+            let page = self.read_next_page().await?;
+            if page.as_ref().is_none_or(|states| !states.is_empty()) {
+                return Ok(page);
+            }
+        }
+    }
+
+    async fn read_next_page(&mut self) -> Result<Option<Vec<AccountState>>, LedgerError> {
         let (min_op, account_count) = match self.start {
             Some(start) => start,
             None => *self.start.insert(self.client.count_accounts_after(self.op).await?),
@@ -101,6 +110,8 @@ impl AccountExport {
         }
         let mut states = self.pages[0].compute_states()?;
         states.truncate(account_count - self.returned_count);
+        // The accounts that the caller's grant hides.
+        states.retain(|state| state.account.id != 0);
         self.pages.pop_front();
         self.returned_count += PAGE_ACCOUNT_COUNT;
         Ok(Some(states))
@@ -146,7 +157,7 @@ impl LedgerClient {
 
     /// Returns an op from `op` on that includes each finished write, and the number of accounts after it.
     async fn count_accounts_after(&self, op: OpNumber) -> Result<(OpNumber, usize), LedgerError> {
-        self.start_read(encode_request::<u8>(Operation::GetSummary, &[]), Some(op)).await?;
+        self.wait_for_op(op).await?;
         let reply = self.get_summary().await?;
         Ok((reply.op, reply.summary.account_count as usize))
     }

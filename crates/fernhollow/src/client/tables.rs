@@ -1,7 +1,11 @@
 //! The reads of open holds and unique references, and their limits.
 
 use super::{BatchReply, LedgerClient, LedgerError, check_batch_size, start_call};
-use crate::records::{Hold, TableLimits, TableUsage};
+use crate::decisions::TransferState;
+use crate::records::{Hold, TableLimits, TableUsage, Transfer};
+use crate::results::TransferResult;
+use crate::wire::accounts::{AccountSearch, AccountTransfers};
+use crate::wire::history::ExportRange;
 use crate::wire::{HoldSearch, Operation, ReferenceKey, decode_hold_page, encode_request};
 
 impl LedgerClient {
@@ -43,6 +47,58 @@ impl LedgerClient {
                 }
                 first_bucket = next_bucket;
             }
+        })
+    }
+
+    /// Reads the post, the void or the expiry that has ended the hold `id`. It yields `NotFound` if the hold is open or has never
+    /// existed, and `Deleted` if its history is. It searches the later transfers of the hold's debit account.
+    pub fn find_hold_release(
+        &self,
+        id: u128,
+    ) -> impl Future<Output = Result<TransferState, LedgerError>> + Send + use<> {
+        let client = self.clone();
+        start_call(async move {
+            let state = client.lookup_transfers(&[id]).await?.results[0];
+            // In this order, a hold that is created meanwhile does not count as ended.
+            let is_open = client.lookup_holds(&[id]).await?.results[0].is_some();
+            let hold = match state.to_exported() {
+                None if !is_open => return Ok(state),
+                Some(hold)
+                    if !is_open
+                        && hold.result == Some(TransferResult::Ok)
+                        && hold.transfer.has_flag(Transfer::PENDING) =>
+                {
+                    hold
+                }
+                _ => return Ok(TransferState::NotFound),
+            };
+            let (mut ops, mut remaining_amount) =
+                (ExportRange { first_op: hold.op.0, last_op: u64::MAX }, hold.amounts.held);
+            while ops.first_op <= ops.last_op {
+                let search = AccountSearch {
+                    account_id: hold.transfer.debit_account_id,
+                    ops,
+                    min_count: 1_000,
+                    is_descending: 0,
+                };
+                let body = client
+                    .start_read(encode_request(Operation::ListAccountTransfers, &[search]), None)
+                    .await?
+                    .body;
+                let (_, page) = AccountTransfers::decode(&body)?;
+                if page.available_ops.get_first_op() > ops.first_op {
+                    return Ok(TransferState::Deleted);
+                }
+                for release in page.transfers.into_iter().filter(|it| it.transfer.pending_id == id)
+                {
+                    remaining_amount = remaining_amount.saturating_sub(release.amounts.released);
+                    if remaining_amount == 0 {
+                        return Ok(release.into());
+                    }
+                }
+                ops = page.remaining_ops;
+            }
+            Ok(TransferState::NotFound)
         })
     }
 

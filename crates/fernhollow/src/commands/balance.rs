@@ -5,7 +5,7 @@ use fernhollow::{AccountState, LedgerClient, LedgerTotals};
 use vsrlog::{OpNumber, ReplicaId};
 use vsrlog_cli::ClientArguments;
 
-use super::output::{Cell, Format, FormatArguments, RowWriter, format_flags};
+use super::output::{Cell, FormatArguments, RowWriter, format_flags};
 use super::{parse_id, parse_time, run_with_ledger};
 
 pub(super) const ACCOUNT_COLUMNS: &[&str] = &[
@@ -121,8 +121,10 @@ pub(crate) fn run_command(Arguments { ids, details, read }: Arguments) -> anyhow
 pub(crate) fn run_export(arguments: &ReadArguments) -> anyhow::Result<()> {
     arguments.run_at_op(async |client, op| {
         let mut export = client.export_accounts(select_op(&client, op).await?);
-        let mut output =
-            RowWriter::new(arguments.format.get_format().unwrap_or(Format::Json), ACCOUNT_COLUMNS);
+        let mut output = RowWriter::new(
+            arguments.format.get_format().unwrap_or(arguments.format.get_json_format()),
+            ACCOUNT_COLUMNS,
+        );
         while let Some(states) = export.next_batch().await? {
             states.iter().try_for_each(|state| write_account(&mut output, state))?;
         }

@@ -36,6 +36,9 @@ pub(crate) struct Arguments {
     /// The last op to export [default: the latest write].
     #[arg(long, value_name = "OP", conflicts_with = "follow")]
     to_op: Option<u64>,
+    /// End before the first transfer at or after this log time.
+    #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with_all = ["follow", "to_op"])]
+    to_time: Option<u64>,
     /// Continue with new transfers until Ctrl-C, also across an outage.
     #[arg(long, short)]
     follow: bool,
@@ -52,6 +55,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    super::check_period(arguments.from_time, arguments.to_time)?;
     exit_between_batches_on_signal()?;
     let format = arguments.format.get_format();
     io::stdout().write_all(&format.map_or(Vec::new(), |format| format.encode_header(COLUMNS)))?;
@@ -91,6 +95,7 @@ fn fetch_transfers(
         after,
         from_time,
         to_op,
+        to_time,
         follow,
         allow_incomplete,
         replica,
@@ -106,6 +111,10 @@ fn fetch_transfers(
             // An op that a restore discarded would silently end the export at the restored op.
             client.get_log_client().resolve_position(OpNumber(to_op.saturating_add(1))).await?;
         }
+        let to_op = match to_time {
+            Some(timestamp_ns) => Some(client.find_op_before_time(timestamp_ns).await?.0),
+            None => to_op,
+        };
         let write_op = if follow { u64::MAX } else { client.get_summary().await?.time.write_op };
         let last_op = OpNumber(write_op.min(to_op.unwrap_or(u64::MAX)));
         let mut export = client.export_transfers(match from_time {

@@ -1,20 +1,23 @@
 //! `fernhollow post`, `void`, `lookup-hold` and `list-holds`.
 
-use anyhow::Context;
-use fernhollow::{Hold, MAX_BATCH_SIZE, Transfer, generate_transfer_id};
+use anyhow::{Context, bail};
+use fernhollow::{Hold, MAX_BATCH_SIZE, Transfer, TransferState, generate_transfer_id};
 use vsrlog_cli::ClientArguments;
 
 use super::output::{Cell, FormatArguments, RowWriter};
 use super::submission::{DetailArguments, submit_transfers};
 use super::{combine_flags, parse_id, run_with_ledger};
 
-const COLUMNS: &[&str] = &["hold", "from", "to", "ledger", "remaining"];
+const COLUMNS: &[&str] = &["hold", "from", "to", "ledger", "remaining", "expires"];
 
 #[derive(clap::Args)]
 pub(crate) struct ReleaseArguments {
     /// The id of the pending transfer.
     #[arg(value_name = "HOLD", value_parser = parse_id)]
     pending_id: u128,
+    /// The ledger of the hold, which a certificate with a grant of some ledgers must name.
+    #[arg(long, default_value_t = 0, hide_default_value = true)]
+    ledger: u32,
     #[command(flatten)]
     details: DetailArguments,
     #[command(flatten)]
@@ -66,24 +69,39 @@ pub(crate) fn run_void(arguments: &ReleaseArguments) -> anyhow::Result<()> {
 }
 
 fn submit_release(arguments: &ReleaseArguments, flags: u16, amount: u64) -> anyhow::Result<()> {
-    let &ReleaseArguments { pending_id, ref details, ref client } = arguments;
+    let &ReleaseArguments { pending_id, ledger, ref details, ref client } = arguments;
     let id = details.id.unwrap_or_else(generate_transfer_id);
-    let transfer = Transfer { id, pending_id, amount, flags, ..Transfer::default() };
+    let transfer = Transfer { id, pending_id, ledger, amount, flags, ..Transfer::default() };
     submit_transfers(client, false, details.format, &[details.add_to(transfer)])
 }
 
 pub(crate) fn run_lookup(
     LookupArguments { ids, format, client }: LookupArguments,
 ) -> anyhow::Result<()> {
-    let reply = run_with_ledger(&client, async |client| Ok(client.lookup_holds(&ids).await?))?;
-    let mut output = format.create_writer(COLUMNS);
-    for (id, hold) in ids.into_iter().map(Cell::Id).zip(reply.results) {
-        write_hold(
-            &mut output,
-            hold.with_context(|| format!("transfer {id} is not an open hold"))?,
-        )?;
-    }
-    Ok(output.flush_rows()?)
+    run_with_ledger(&client, async |client| {
+        let mut output = format.create_writer(COLUMNS);
+        for (&id, hold) in ids.iter().zip(client.lookup_holds(&ids).await?.results) {
+            let Some(hold) = hold else {
+                let release = client.find_hold_release(id).await?;
+                bail!("transfer {} is not an open hold{}", Cell::Id(id), describe_release(release));
+            };
+            write_hold(&mut output, hold)?;
+        }
+        Ok(output.flush_rows()?)
+    })
+}
+
+fn describe_release(release: TransferState) -> String {
+    let TransferState::Found { transfer, timestamp_ns, .. } = release else {
+        return if release == TransferState::Deleted { ", and its history is deleted" } else { "" }
+            .to_owned();
+    };
+    let verb = match transfer.flags {
+        flags if flags & Transfer::EXPIRED != 0 => "expired",
+        flags if flags & Transfer::VOID_PENDING != 0 => "was voided",
+        _ => "was posted",
+    };
+    format!(": it {verb} at {} with transfer {}", Cell::Time(timestamp_ns), Cell::Id(transfer.id))
 }
 
 pub(crate) fn run_list(
@@ -113,5 +131,6 @@ fn write_hold(output: &mut RowWriter, hold: Hold) -> std::io::Result<()> {
         Cell::Id(hold.credit_account_id),
         Cell::Number(hold.ledger.into()),
         Cell::Amount(hold.remaining_amount.into()),
+        if hold.expiry_time_ns == 0 { Cell::Missing } else { Cell::Time(hold.expiry_time_ns) },
     ])
 }

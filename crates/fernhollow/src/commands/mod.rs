@@ -1,5 +1,6 @@
 //! One module per ledger command. The operator commands are those of `vsrlog-cli`.
 
+pub(crate) mod audit;
 pub(crate) mod balance;
 #[cfg(feature = "bench")]
 pub(crate) mod bench;
@@ -8,6 +9,7 @@ pub(crate) mod delete_history;
 #[cfg(feature = "bench")]
 pub(crate) mod demo;
 pub(crate) mod export;
+pub(crate) mod grant;
 pub(crate) mod hold;
 pub(crate) mod import;
 pub(crate) mod import_log;
@@ -21,10 +23,8 @@ pub(crate) mod transfer;
 mod transfer_rows;
 pub(crate) mod update_account;
 
-use std::time::UNIX_EPOCH;
-
 use fernhollow::LedgerClient;
-use vsrlog_cli::ClientArguments;
+use vsrlog_cli::{ClientArguments, parse_time};
 
 fn run_with_ledger<T>(
     arguments: &ClientArguments,
@@ -78,22 +78,16 @@ fn parse_seconds(text: &str) -> Result<u32, String> {
         })
 }
 
-/// Parses a time into Unix nanoseconds.
-fn parse_time(text: &str) -> Result<u64, String> {
-    /// The year 1973. A smaller number is surely in another unit.
-    const MIN_TIMESTAMP_NS: u64 = 100_000_000_000_000_000;
-    let parse_date = || {
-        // `parse_rfc3339` ignores an offset before a final `Z`.
-        let date_time = text.strip_suffix('Z').or_else(|| text.strip_suffix("+00:00"))?;
-        if date_time.contains(['+', 'Z']) {
-            return None;
-        }
-        let duration = humantime::parse_rfc3339(text).ok()?.duration_since(UNIX_EPOCH).ok()?;
-        Some(duration.as_nanos().try_into().unwrap_or(u64::MAX))
-    };
-    (text.parse().ok().filter(|&number| number >= MIN_TIMESTAMP_NS).or_else(parse_date)).ok_or_else(
-        || "expected a time in UTC, such as 2027-01-31T00:00:00Z, or Unix nanoseconds".to_owned(),
-    )
+/// Fails if `--to-time` precedes `--from-time`.
+fn check_period(from_time: Option<u64>, to_time: Option<u64>) -> anyhow::Result<()> {
+    if let (Some(start_ns), Some(end_ns)) = (from_time, to_time)
+        && end_ns < start_ns
+    {
+        let [start, end] = [start_ns, end_ns]
+            .map(|time_ns| vsrlog_cli::format_timestamp(vsrlog::Timestamp(time_ns)));
+        anyhow::bail!("--to-time is {end}, which is before --from-time {start}");
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -11,22 +11,34 @@ const MAX_BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Format {
-    Table,
-    Json,
-    Csv,
+    Table(IdNotation),
+    Json(IdNotation),
+    Csv(IdNotation),
+}
+
+#[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
+pub(super) enum IdNotation {
+    /// Decimal up to 15 digits, and otherwise a UUID, which a spreadsheet does not round.
+    #[default]
+    Auto,
+    /// Always decimal.
+    Decimal,
+    /// Always a UUID.
+    Uuid,
 }
 
 impl Format {
     /// Returns the header line of CSV, or nothing.
     pub(super) fn encode_header(self, columns: &[&str]) -> Vec<u8> {
-        if self == Self::Csv { (columns.join(",") + "\n").into() } else { Vec::new() }
+        if let Self::Csv(_) = self { (columns.join(",") + "\n").into() } else { Vec::new() }
     }
 
     /// Appends a line of CSV, or else of JSON.
     pub(super) fn append_line(self, columns: &[&str], cells: &[Cell<'_>], buffer: &mut Vec<u8>) {
-        if self == Self::Csv {
+        let (Self::Table(notation) | Self::Json(notation) | Self::Csv(notation)) = self;
+        if let Self::Csv(_) = self {
             for (cell, index) in cells.iter().zip(1..) {
-                cell.append_text(buffer);
+                cell.append_text(notation, buffer);
                 buffer.push(if index < cells.len() { b',' } else { b'\n' });
             }
         } else {
@@ -39,7 +51,7 @@ impl Format {
                 for text in [if index == 0 { "{\"" } else { ",\"" }, name, "\":", prefix] {
                     buffer.extend_from_slice(text.as_bytes());
                 }
-                cell.append_text(buffer);
+                cell.append_text(notation, buffer);
                 buffer.extend_from_slice(suffix.as_bytes());
             }
             buffer.extend_from_slice(b"}\n");
@@ -55,11 +67,20 @@ pub(super) struct FormatArguments {
     /// Print CSV.
     #[arg(long, conflicts_with = "json")]
     csv: bool,
+    /// How rows show ids. Each notation is accepted as input.
+    #[arg(long = "ids", id = "id_notation", value_name = "NOTATION", default_value = "auto")]
+    id_notation: IdNotation,
 }
 
 impl FormatArguments {
     pub(super) fn get_format(self) -> Option<Format> {
-        self.json.then_some(Format::Json).or(self.csv.then_some(Format::Csv))
+        self.json
+            .then_some(self.get_json_format())
+            .or(self.csv.then_some(Format::Csv(self.id_notation)))
+    }
+
+    pub(super) fn get_json_format(self) -> Format {
+        Format::Json(self.id_notation)
     }
 
     /// Prints `cells` as one row if a format is selected, and else the line `text`.
@@ -77,14 +98,14 @@ impl FormatArguments {
 
     /// Returns a writer that prints a table by default.
     pub(super) fn create_writer(self, columns: &'static [&'static str]) -> RowWriter {
-        RowWriter::new(self.get_format().unwrap_or(Format::Table), columns)
+        RowWriter::new(self.get_format().unwrap_or(Format::Table(self.id_notation)), columns)
     }
 }
 
 /// A value in a row. None has a character that JSON or CSV would escape.
 #[derive(Clone, Copy)]
 pub(super) enum Cell<'a> {
-    /// Decimal up to 15 digits, and otherwise a UUID, which a spreadsheet does not round.
+    /// It is written in an [`IdNotation`].
     Id(u128),
     Amount(u128),
     /// The first amount minus the second.
@@ -93,19 +114,29 @@ pub(super) enum Cell<'a> {
     Number(u64),
     /// In Unix nanoseconds.
     Time(u64),
-    /// Lowercase letters, digits, underscores and spaces.
+    /// Lowercase letters, digits, underscores, hyphens, colons and spaces.
     Name(&'a str),
     Missing,
 }
 
 impl Cell<'_> {
-    fn append_text(self, text: &mut Vec<u8>) {
+    fn to_text(self, notation: IdNotation) -> String {
+        let mut text = Vec::new();
+        self.append_text(notation, &mut text);
+        String::from_utf8_lossy(&text).into_owned()
+    }
+
+    fn append_text(self, notation: IdNotation, text: &mut Vec<u8>) {
         let mut append_integer = |sign: &str, value: u128| {
             text.extend_from_slice(sign.as_bytes());
             text.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
         };
         match self {
-            Self::Id(value @ ..=MAX_DECIMAL_ID) | Self::Amount(value) => append_integer("", value),
+            Self::Id(id @ ..=MAX_DECIMAL_ID) if notation == IdNotation::Auto => {
+                append_integer("", id)
+            }
+            Self::Id(id) if notation == IdNotation::Decimal => append_integer("", id),
+            Self::Amount(value) => append_integer("", value),
             Self::Difference(first, second) => {
                 append_integer(if first < second { "-" } else { "" }, first.abs_diff(second))
             }
@@ -126,9 +157,7 @@ impl Cell<'_> {
 
 impl std::fmt::Display for Cell<'_> {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let mut text = Vec::new();
-        self.append_text(&mut text);
-        formatter.write_str(&String::from_utf8_lossy(&text))
+        formatter.write_str(&self.to_text(IdNotation::Auto))
     }
 }
 
@@ -152,7 +181,7 @@ impl RowWriter {
     pub(super) fn new(format: Format, columns: &'static [&'static str]) -> Self {
         let mut writer =
             Self { format, columns, rows: Vec::new(), buffer: format.encode_header(columns) };
-        if format == Format::Table {
+        if let Format::Table(_) = format {
             writer.rows.push(columns.iter().map(|name| name.to_uppercase()).collect());
         }
         writer
@@ -161,9 +190,11 @@ impl RowWriter {
     /// Writes as many of `cells` as there are columns.
     pub(super) fn write_row(&mut self, cells: &[Cell<'_>]) -> io::Result<()> {
         let cells = &cells[..self.columns.len()];
-        if self.format == Format::Table {
+        if let Format::Table(notation) = self.format {
             let format_cell = |cell: &Cell<'_>| {
-                Some(cell.to_string()).filter(|text| !text.is_empty()).unwrap_or("-".to_owned())
+                Some(cell.to_text(notation))
+                    .filter(|text| !text.is_empty())
+                    .unwrap_or("-".to_owned())
             };
             self.rows.push(cells.iter().map(format_cell).collect());
         } else {

@@ -55,6 +55,7 @@ pub(crate) struct Arguments {
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { account_id, from_time, to_time, newest_first, limit, replica, format, client } =
         arguments;
+    super::check_period(from_time, to_time)?;
     let query = StatementQuery {
         account_id,
         from_time_ns: from_time,

@@ -4,7 +4,8 @@ use foldhash::HashSet;
 use vsrlog::ApplyContext;
 use zerocopy::Unalign;
 
-use super::accounts::{AccountInserter, MAX_ACCOUNT_COUNT};
+use super::accounts::{AccountInserter, AccountRow, MAX_ACCOUNT_COUNT};
+use super::audit_log::StoredAction;
 use super::tables::AccountStatus;
 use super::{Ledger, SIXTH_FORMAT, THIRD_VERSION, digest, get_rule_version};
 use crate::records::Account;
@@ -29,6 +30,7 @@ impl Ledger {
         let (mut results, mut prefetched_count) = (Vec::with_capacity(accounts.len()), 0);
         // A pending update shares the fields, which an insertion would then copy.
         self.balances.get_all_totals();
+        let first_row = self.accounts.count_accounts() as AccountRow;
         let mut table = self.accounts.begin_insertions();
         for chain in accounts.chunk_by(|account, _| rules.is_linked(account)) {
             let start = results.len();
@@ -54,6 +56,10 @@ impl Ledger {
             }
         }
         drop(table);
+        let end_row = self.accounts.count_accounts() as AccountRow;
+        if end_row > first_row {
+            self.audit_log.record_event(context, StoredAction::CreateAccounts(first_row, end_row));
+        }
         self.reserve_working_memory(self.accounts.count_accounts());
         encode_results(self.get_time(), &results)
     }

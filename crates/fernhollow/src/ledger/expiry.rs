@@ -6,6 +6,7 @@
 use vsrlog::ApplyContext;
 
 use super::Ledger;
+use super::audit_log::LEDGER_CALLER_NUMBER;
 use super::history::{RecordDetails, RecordExtras, TransferRecord};
 use super::journal::iter_sampled_offsets;
 use super::tables::OpenHold;
@@ -46,6 +47,7 @@ impl Ledger {
         let Some(id_time_ms) = self.begin_generated_transfers(context, expired_holds.len()) else {
             return;
         };
+        self.audit_log.record_transfers(context, LEDGER_CALLER_NUMBER);
         let (first_number, timestamp_ns) = (self.count_generated_ids(), self.counters.timestamp_ns);
         for hold in &expired_holds {
             self.tables.holds.set_hold(OpenHold::create_tombstone(hold.id));

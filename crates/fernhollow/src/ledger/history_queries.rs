@@ -61,7 +61,7 @@ pub(super) fn create_job(
 }
 
 impl Ledger {
-    fn create_view(&self, checkpoint: &Checkpoint) -> JournalView {
+    pub(super) fn create_view(&self, checkpoint: &Checkpoint) -> JournalView {
         JournalView {
             source: ChunkSource {
                 checkpoint: checkpoint.clone(),

@@ -8,6 +8,7 @@ use zerocopy::IntoBytes;
 use super::history::WindowMove;
 use super::journal::{FormatSwitch, TimeReset};
 use super::{FIFTH_FORMAT, FIRST_FORMAT, FOURTH_FORMAT, Ledger};
+use crate::audit::AuditAction;
 use crate::results::Refusal;
 use crate::wire::begin_reply;
 use crate::wire::history::{DeletedRange, DeletionRequest, HistoryCut, HistoryWrite, Import};
@@ -67,6 +68,9 @@ impl Ledger {
             Arc::make_mut(&mut self.edits).time_resets.push(reset);
         }
         let previous_op = std::mem::replace(&mut self.counters.write_op, op);
+        if context.format >= super::SEVENTH_FORMAT {
+            self.write_running_ns = context.running_time.as_nanos() as u64;
+        }
         if context.format >= FIFTH_FORMAT {
             self.write_times.append_write([previous_op, previous_timestamp_ns], [op, timestamp_ns]);
         }
@@ -141,6 +145,11 @@ impl Ledger {
                 false
             }
         };
+        if let before_op = self.edits.first_retained_op
+            && before_op > first_op
+        {
+            self.audit_log.record_event(context, AuditAction::DeleteHistory { before_op });
+        }
         // Deleted records stay while their ids are in the window, and on a full disk no transfer moves it.
         if shortens_window {
             let window_move = self.plan_window_move(context, 0);

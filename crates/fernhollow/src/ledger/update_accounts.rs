@@ -4,9 +4,11 @@ use vsrlog::ApplyContext;
 use zerocopy::Unalign;
 
 use super::accounts::AccountRow;
+use super::audit_log::StoredAction;
 use super::permissions::Permissions;
 use super::tables::AccountStatus;
 use super::{Ledger, THIRD_VERSION, get_rule_version};
+use crate::grants::Grant;
 use crate::records::{Account, AccountControls, AccountUpdate};
 use crate::results::AccountResult;
 use crate::wire::encode_results;
@@ -39,7 +41,14 @@ impl Ledger {
         if flags & !(AccountControls::RESTRICTION_FLAGS | grant_flag) != 0 {
             return AccountResult::ReservedField;
         }
-        let Some(row) = row else { return AccountResult::AccountNotFound };
+        let grant = self.grants.find_restriction(context.caller);
+        let is_visible = |&row: &AccountRow| {
+            grant.is_none_or(|grant| {
+                grant.covers_ledger(self.accounts.get_fields().get_fields(row).ledger)
+            })
+        };
+        let Some(row) = row.filter(is_visible) else { return AccountResult::AccountNotFound };
+        let may_raise_limit = grant.is_none_or(|grant| grant.has_permission(Grant::OVERDRAFT));
         let (status, totals) =
             (self.balances.get_status(row), self.balances.get_all_totals().get_totals(row));
         let controls =
@@ -56,7 +65,9 @@ impl Ledger {
         } else if overdraft_limit != 0 && account_flags & Account::LIMIT_FLAGS == 0 {
             AccountResult::AccountHasNoLimit
         } else if adds_grant && !permissions.may_override_limits
-            || raises_limit && !permissions.permits_overdraft(account_flags, status.controls)
+            || raises_limit
+                && !(may_raise_limit
+                    && permissions.permits_overdraft(account_flags, status.controls))
         {
             AccountResult::OverdraftNotPermitted
         } else if is_closing && totals.debits != totals.credits {
@@ -66,6 +77,7 @@ impl Ledger {
         } else {
             let is_limited = account_flags & Account::LIMIT_FLAGS != 0;
             self.balances.set_status(AccountStatus { controls, ..status }, is_limited);
+            self.audit_log.record_event(context, StoredAction::UpdateAccount(row, controls));
             AccountResult::Ok
         }
     }

@@ -4,6 +4,7 @@
 //! Requests are stored in the log, so the meaning of a version never changes. A body can start at
 //! any address, which is why decoded items are [`Unalign`]ed.
 
+pub mod access;
 pub mod accounts;
 mod column;
 pub mod history;
@@ -17,6 +18,7 @@ use std::ops::Range;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
 
+use self::access::decode_value_item;
 use self::column::{
     Bitmap, PackedColumn, SparseColumn, encode_bitmap, encode_column, encode_sparse_column,
 };
@@ -26,9 +28,11 @@ use self::jobs::{JobQuery, JobWrite};
 pub use self::new_accounts::{NewAccounts, encode_accounts};
 pub use self::transfers::PackedTransfers;
 pub(crate) use self::transfers::TransferItem;
+use crate::audit::AuditQuery;
 use crate::formats::{
     FIFTH_FORMAT, FIRST_FORMAT, SECOND_VERSION, SEVENTH_FORMAT, SIXTH_FORMAT, THIRD_VERSION,
 };
+use crate::grants::GrantChange;
 use crate::records::{AccountUpdate, Hold, OptionalWords, TableLimits, Transfer, define_records};
 use crate::results::Refusal;
 
@@ -134,6 +138,14 @@ pub enum Operation {
     FindLastDeletedTransfer = 39,
     /// A write whose item is that record, which the ledger then keeps without the transfer.
     StoreLastDeletedTransfer = 40,
+    /// A write whose item is a [`GrantChange`].
+    ChangeGrant = 50,
+    /// A read without items, of the map of all grants.
+    ListGrants = 51,
+    /// A read of the [`EventPage`](access::EventPage) for an [`AuditQuery`].
+    ListEvents = 52,
+    /// A read of the [`CallerPage`](access::CallerPage) for the ascending ops in its items.
+    LookupCallers = 53,
 }
 
 define_records! {
@@ -301,6 +313,8 @@ pub enum Write<'a> {
     StoreIndexEntries(&'a [u8]),
     /// Stages, starts or stops an import job.
     Job(JobWrite<'a>),
+    /// Sets or removes a grant.
+    ChangeGrant(GrantChange),
 }
 
 /// Returns whether `request` is a step of a deletion of history.
@@ -355,6 +369,8 @@ impl<'a> Write<'a> {
         {
             let write = decode_single_item(&header, items).map(HistoryWrite::StoreLastDeleted);
             write.map(Self::History)
+        } else if format >= SEVENTH_FORMAT && header.operation == Operation::ChangeGrant as u8 {
+            decode_value_item(&header, items).map(Self::ChangeGrant)
         } else if header.operation == Operation::PrefetchTransfers as u8 {
             decode_batch::<u128>(&header, items).map(|_| Self::PrefetchTransfers)
         } else if is_current && header.operation == Operation::UpdateAccounts as u8 {
@@ -419,6 +435,9 @@ pub(crate) enum Query<'a> {
     LookupReferences(&'a [Unalign<ReferenceKey>]),
     GetSummary,
     GetTableUsage,
+    ListGrants,
+    ListEvents(AuditQuery),
+    LookupCallers(&'a [Unalign<u64>]),
     History(HistoryQuery<'a>),
 }
 
@@ -443,6 +462,12 @@ impl<'a> Query<'a> {
             check_no_items(&header, items).map(|()| Self::GetSummary)
         } else if header.operation == Operation::GetTableUsage as u8 {
             check_no_items(&header, items).map(|()| Self::GetTableUsage)
+        } else if header.operation == Operation::ListGrants as u8 {
+            check_no_items(&header, items).map(|()| Self::ListGrants)
+        } else if header.operation == Operation::ListEvents as u8 {
+            decode_value_item(&header, items).map(Self::ListEvents)
+        } else if header.operation == Operation::LookupCallers as u8 {
+            decode_batch(&header, items).map(Self::LookupCallers)
         } else {
             HistoryQuery::decode(&header, items).map(Self::History)
         }

@@ -1,5 +1,6 @@
 //! Tests of the `fernhollow` binary and the typed client, with real processes on loopback.
 
+mod access;
 mod address_space;
 mod backup;
 mod bench;

@@ -57,7 +57,7 @@ fn hold_is_posted_in_parts_voided_or_expired_across_a_restart() {
 
     let _processes = cluster.start_replicas();
     wait_until("the third hold expires", || (cluster.get_pending_debits(2) == 45).then_some(()));
-    assert!(cluster.run_client(&format!("lookup-hold {hold}")).trim_end().ends_with(" 40"));
+    assert!(cluster.run_client(&format!("lookup-hold {hold} --csv")).contains(",2,1,1,40,"));
     cluster.expect_failure(&format!("post {hold} --amount 41"), "exceeds_pending_amount");
     assert!(cluster.run_client(&format!("post {hold}")).contains("amount 40"));
     assert!(cluster.run_client(&format!("void {voided}")).contains("amount 5"));
@@ -249,11 +249,127 @@ fn open_hold_is_listed_after_its_history_is_deleted() {
     cluster.run_client(&format!("delete-history --before-op {}", op + 1));
 
     cluster.expect_failure("update-account 2 --closed true", "`list-holds 2` shows");
-    let expected = format!("hold,from,to,ledger,remaining\n{id},2,1,1,60\n");
+    let expected = format!("hold,from,to,ledger,remaining,expires\n{id},2,1,1,60,\n");
     for account in ["", "1", "2"] {
         assert_eq!(cluster.run_client(format!("list-holds --csv {account}").trim_end()), expected);
     }
     cluster.expect_failure("list-holds 3", "account 3 does not exist");
     cluster.run_client(&format!("void {id}"));
     cluster.run_client("update-account 2 --closed true");
+}
+
+#[test]
+fn lookup_of_a_hold_shows_its_deadline_or_its_end() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let [posted, voided, expired] = ["1h", "1h", "1s"].map(|timeout| {
+        cluster.submit_transfer(&format!(
+            "--from 2 --to 1 --amount 10 --pending --expires-after {timeout}"
+        ))
+    });
+    let parse_time = |arguments: &str, field: &str| {
+        let row: Value =
+            serde_json::from_str(&cluster.run_client(&format!("{arguments} {posted} --json")))
+                .unwrap();
+        humantime::parse_rfc3339(row[field].as_str().unwrap()).unwrap()
+    };
+    let timeout = parse_time("lookup-hold", "expires")
+        .duration_since(parse_time("lookup-transfer", "time"))
+        .unwrap();
+    // A long pause of the machine counts as an outage.
+    assert!((3_600..3_700).contains(&timeout.as_secs()), "{timeout:?}");
+    for arguments in [
+        format!("post {posted} --amount 3 --keep-open"),
+        format!("post {posted}"),
+        format!("post {voided} --amount 3 --keep-open"),
+        format!("void {voided}"),
+    ] {
+        cluster.run_client(&arguments);
+    }
+    wait_until("the hold expires", || (cluster.get_pending_debits(2) == 0).then_some(()));
+    for (id, expected) in
+        [(posted, "it was posted at"), (voided, "it was voided at"), (expired, "it expired at")]
+    {
+        cluster.expect_failure(&format!("lookup-hold {id}"), expected);
+    }
+}
+
+#[test]
+fn export_and_restore_end_at_a_time() {
+    let cluster = TestCluster::create(1);
+    let processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let id = cluster.submit_transfer("--from 1 --to 2 --amount 7");
+    let row: Value =
+        serde_json::from_str(&cluster.run_client(&format!("lookup-transfer {id} --json"))).unwrap();
+    let time = row["time"].as_str().unwrap();
+    let rows = cluster.run_client(&format!("export --to-time {time} --csv --ids uuid"));
+    assert!(
+        rows.lines().count() == 2
+            && rows.contains("00000000-0000-0000-0000-000000000002")
+            && !rows.contains(&id),
+        "{rows}"
+    );
+    for command in ["export", "statement 2", "audit"] {
+        cluster.expect_failure(
+            &format!("{command} --from-time {time} --to-time 2020-01-01T00:00:00Z"),
+            "is before --from-time",
+        );
+    }
+
+    let backups = cluster.get_directory().join("backups");
+    crate::fixture::expect_success(&mut cluster.build_backup_command(0, &backups));
+    drop(processes);
+    let build_restore = |time: &str| {
+        let mut command = crate::fixture::create_command();
+        command.args(["restore", "--to-time", time]).arg(&backups);
+        command
+    };
+    expect_error(
+        build_restore("2200-01-01T00:00:00Z").arg(cluster.get_directory().join("unused")),
+        "on both sides of",
+    );
+    let restored = TestCluster::create_with(1, &mut build_restore(time));
+    let _processes = restored.start_replicas();
+    assert_eq!(restored.get_balance("2"), 100);
+}
+
+#[test]
+fn metrics_count_transfers_and_show_each_table_against_its_limit() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    cluster.run_client("limits --max-holds 1");
+    cluster.submit_transfer("--from 2 --to 1 --amount 10 --pending --unique-reference 5");
+    cluster.expect_failure("transfer --from 2 --to 1 --amount 10 --pending", "hold_limit_reached");
+    let expected_samples = [
+        ("fernhollow_transfers_total{result=\"ok\"}", 2.0),
+        ("fernhollow_transfers_total{result=\"hold_limit_reached\"}", 1.0),
+        ("fernhollow_accounts", 2.0),
+        ("fernhollow_accounts_limit", 500e6),
+        ("fernhollow_holds", 1.0),
+        ("fernhollow_holds_limit", 1.0),
+        ("fernhollow_references", 1.0),
+        ("fernhollow_references_limit", 500e6),
+        ("fernhollow_window_ids", 3.0),
+        ("fernhollow_id_window_seconds", 86_400.0),
+        ("vsrlog_sessions_limit", 65_536.0),
+    ];
+    wait_until("the metrics have the expected values", || {
+        use std::io::{Read, Write};
+        let (mut stream, mut text) = (
+            std::net::TcpStream::connect(&cluster.config.replicas[0].address).ok()?,
+            String::new(),
+        );
+        stream
+            .write_all(b"GET /metrics HTTP/1.0\r\n\r\n")
+            .and_then(|()| stream.read_to_string(&mut text))
+            .ok()?;
+        let find_value = |name: &str| {
+            text.lines()
+                .find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse::<f64>().ok())
+        };
+        expected_samples.iter().all(|&(name, value)| find_value(name) == Some(value)).then_some(())
+    });
 }

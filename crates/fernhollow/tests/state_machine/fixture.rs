@@ -31,6 +31,8 @@ pub(crate) struct TestLedger {
     pub(crate) running_time: Duration,
     pub(crate) version: u32,
     pub(crate) is_operator: bool,
+    /// If it is set, it replaces `is_operator`.
+    pub(crate) caller: Option<vsrlog::certificates::Identity>,
     /// Whether the primary restricts the next requests for lack of memory.
     pub(crate) exceeds_memory_limit: bool,
     /// The op number of the last write.
@@ -44,7 +46,7 @@ pub(crate) struct TestLedger {
     /// The latest finished checkpoint.
     pub(crate) checkpoint: Checkpoint,
     /// The requests that were prepared ahead of others.
-    prepared: Vec<(vsrlog::Bytes, Option<vsrlog::Prepared>)>,
+    pub(crate) prepared: Vec<(vsrlog::Bytes, Option<vsrlog::Prepared>)>,
 }
 
 impl TestLedger {
@@ -59,6 +61,7 @@ impl TestLedger {
             running_time: Duration::ZERO,
             version: 1,
             is_operator: true,
+            caller: None,
             exceeds_memory_limit: false,
             op: OpNumber(0),
             time,
@@ -126,6 +129,10 @@ impl TestLedger {
         (context.format, context.history_budget_bytes) = (self.format, self.history_budget_bytes);
         (context.running_time, context.version) = (self.running_time, self.version);
         context.caller = ClientIdentity::new(0, self.is_operator);
+        if let Some(caller) = &self.caller {
+            (context.caller, context.caller_name) =
+                (caller.to_client_identity(), caller.to_caller_name());
+        }
         context.exceeds_memory_limit = self.exceeds_memory_limit;
         context.is_refused = self.exceeds_memory_limit;
         context

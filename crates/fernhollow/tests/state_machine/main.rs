@@ -1,5 +1,6 @@
 //! Tests of the ledger through the `StateMachine` interface, without replication.
 
+mod audit_log;
 mod checkpoints;
 #[expect(dead_code, reason = "the binary uses the other conversions")]
 #[path = "../../src/commands/bench/conversion.rs"]

@@ -329,9 +329,11 @@ impl Model {
                     remaining_amount: hold.amount,
                     ledger,
                     code,
-                    reserved: 0,
+                    ..Hold::default()
                 };
-                assert_eq!(replica.lookup_hold(id), Some(expected));
+                let actual = replica.lookup_hold(id).unwrap();
+                assert_eq!(actual.expiry_time_ns == 0, hold.timeout_s == 0);
+                assert_eq!(Hold { expiry_time_ns: 0, ..actual }, expected);
             }
             let account_id = u128::from(replica.op.0) % (ACCOUNT_COUNT + 1);
             let is_listed = |hold: &&records::Transfer| {
@@ -456,7 +458,8 @@ fn results_state_and_history_match_the_reference_ledger() {
             TransferResult::IdHistoryDeleted,
             TransferResult::IdReserved,
             TransferResult::MemoryLimitReached,
-            TransferResult::AccountHasTransfers
+            TransferResult::AccountHasTransfers,
+            TransferResult::NotGranted
         ]
     );
 }

@@ -6,8 +6,8 @@ use crate::NOTICE;
 use crate::model::{Enum, Field, FieldType, Model, Struct, is_internal_type};
 
 /// The types that callers construct field by field.
-const BUILT_TYPES: [&str; 5] =
-    ["Account", "AccountUpdate", "Transfer", "StatementQuery", "Arguments"];
+const BUILT_TYPES: [&str; 6] =
+    ["Account", "AccountUpdate", "Transfer", "StatementQuery", "AuditFilter", "Arguments"];
 /// The types that have methods of their own, and are written by hand.
 const MANUAL_TYPES: [&str; 2] = ["Uint128", "Position"];
 

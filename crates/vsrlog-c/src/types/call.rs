@@ -104,7 +104,7 @@ pub enum ErrorKind {
     Timeout = 4,
     /// An argument is invalid, or the batch is too large.
     InvalidRequest = 5,
-    /// The certificate lacks the role that the call needs.
+    /// The certificate lacks the role or the grant that the call needs.
     NotPermitted = 6,
     /// Incomplete calls hold the maximum number of bytes.
     QueueFull = 7,
@@ -126,4 +126,6 @@ pub enum ErrorKind {
     PositionMismatch = 15,
     /// The account of a statement does not exist.
     AccountNotFound = 16,
+    /// The export has returned its last item.
+    EndOfExport = 17,
 }

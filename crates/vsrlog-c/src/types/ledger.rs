@@ -262,6 +262,10 @@ pub struct Hold {
     pub code: u16,
     /// Zero.
     pub reserved: [u8; 2],
+    /// The earliest log time at which it expires, in Unix nanoseconds, or 0 if it never does. An outage postpones that.
+    pub expiry_time_ns: u64,
+    /// Zero.
+    pub padding: [u8; 8],
 }
 
 /// The counters and a digest of the whole ledger.
@@ -313,9 +317,64 @@ assert_equal_layouts! {
         ALLOW_OVERDRAFT EXPIRED WHOLE_AMOUNT
     ]
     Amounts { posted held released } []
-    Hold { id debit_account_id credit_account_id remaining_amount ledger code } []
+    Hold { id debit_account_id credit_account_id remaining_amount ledger code expiry_time_ns } []
     Summary {
         total_debits total_credits account_count batch_count transfer_count ok_transfer_count remembered_id_count
         balance_digest
     } []
+}
+
+/// The sums of the accounts of one ledger. Its debits equal its credits, and so do the pending ones.
+#[derive(Clone, Copy, Debug, Default, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct LedgerTotals {
+    /// The sums of their totals.
+    pub totals: AccountTotals,
+    /// The sum of the balances of the accounts whose debits exceed their credits.
+    pub debit_balances: Uint128,
+    /// The same for the other accounts.
+    pub credit_balances: Uint128,
+    /// Its accounts, including those that were created after the op.
+    pub account_count: u64,
+    /// The currency.
+    pub ledger: u32,
+    /// Zero.
+    pub reserved: [u8; 4],
+}
+
+/// What a grant permits.
+#[derive(Clone, Copy, Debug, Default, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Permission {
+    /// A combination of the flags of this type.
+    pub flags: u32,
+}
+
+impl Permission {
+    /// Lookups, statements and exports.
+    pub const READS: u32 = 1;
+    /// Transfers and holds.
+    pub const TRANSFERS: u32 = 2;
+    /// The creation of accounts. One without a limit can pay any amount.
+    pub const ACCOUNTS: u32 = 4;
+    /// Changes of the controls of accounts, such as freezing and unfreezing.
+    pub const CONTROLS: u32 = 8;
+    /// Exceeding and raising the limit of an account that consents.
+    pub const OVERDRAFT: u32 = 16;
+}
+
+/// Selects events of the audit log. A field that is zero selects all.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct AuditFilter {
+    /// The id of the account.
+    pub account_id: Uint128,
+    /// The first op. The call fails if that is deleted.
+    pub first_op: u64,
+    /// The last op.
+    pub last_op: u64,
+    /// The first log time, in Unix nanoseconds.
+    pub from_time_ns: u64,
+    /// The log time before which the events are.
+    pub to_time_ns: u64,
 }

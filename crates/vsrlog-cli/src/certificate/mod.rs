@@ -1,8 +1,9 @@
-//! `certificate` lists, issues and renews certificates, and rotates their authority.
+//! `certificate` lists, issues, renews and revokes certificates, and rotates their authority.
 //!
-//! These commands change local files. The operator copies them to their machines, where running
+//! All but the revocation change local files. The operator copies them to their machines, where running
 //! replicas and clients reload them.
 
+mod revocation;
 mod rotation;
 
 use std::io::Write;
@@ -14,7 +15,7 @@ use vsrlog::certificates::{Certificate, CertificateAuthority, Credentials, Ident
 use vsrlog::{Config, ReplicaId};
 
 use self::rotation::ProbeArguments;
-use crate::arguments::ConfigArguments;
+use crate::arguments::{ClientArguments, ConfigArguments};
 use crate::output::{create_header, format_table, format_time};
 
 #[derive(clap::Subcommand)]
@@ -25,6 +26,10 @@ pub enum Command {
     Issue(IssueArguments),
     /// Sign certificates again, with the current authority. Their keys stay the same.
     Renew(RenewArguments),
+    /// End one key for ever, and close its connections. In a deployment it ends in every group, or with --group in that one.
+    Revoke(revocation::RevokeArguments),
+    /// Show the revoked keys of the cluster.
+    ListRevoked(ClientArguments),
     /// Start a rotation: trust a new authority besides the old one, and sign with it from now on.
     AddAuthority(ConfigArguments),
     /// End a rotation: trust only the current authority.
@@ -92,6 +97,8 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::List(arguments) => list_certificates(&arguments.load_config()?),
         Command::Issue(arguments) => issue_certificate(arguments),
         Command::Renew(arguments) => renew_certificates(arguments),
+        Command::Revoke(arguments) => revocation::revoke_key(&arguments),
+        Command::ListRevoked(arguments) => revocation::list_revoked_keys(&arguments),
         Command::AddAuthority(arguments) => rotation::add_authority(&arguments.load_config()?),
         Command::RemoveOldAuthority(arguments) => rotation::remove_old_authority(&arguments),
     }

@@ -73,6 +73,9 @@ impl ClusterStatus {
             membership.as_ref().map_or(0, |membership| count_stoppable_voters(membership, &ready));
         let stoppable_voter_count = history::count_spare_copies(&statuses)
             .map_or(stoppable_voter_count, |count| count.min(stoppable_voter_count));
+        // The answer of a distant replica is later, and has ops that the others have applied too by then.
+        let primary = find_primary(&statuses).filter(|_| is_serving);
+        let reference_op = primary.map_or(commit, |status| status.commit);
         let replicas = results.into_iter().map(|(id, result)| {
             let member = membership.as_ref().and_then(|membership| membership.find_member(id));
             let configured = config.replicas.get(id.to_index()).cloned().unwrap_or_default();
@@ -87,7 +90,7 @@ impl ClusterStatus {
                 lag_op_count: result
                     .as_ref()
                     .ok()
-                    .map(|status| commit.count_since(status.applied_op)),
+                    .map(|status| reference_op.count_since(status.applied_op)),
                 error: result.as_ref().err().cloned(),
                 status: result.ok(),
             }

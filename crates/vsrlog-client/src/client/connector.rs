@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use vsrlog_client_core::{ClientConfig, Execution, Topology};
 use vsrlog_format::quorum::Membership;
-use vsrlog_format::types::{ClientIdentity, Epoch};
+use vsrlog_format::types::Epoch;
 use vsrlog_transport::{ClientSocketPool, ClientTransportConfig, Credentials};
 
 use super::driver::Driver;
@@ -195,8 +195,8 @@ impl Connector {
     }
 
     #[doc(hidden)]
-    pub fn get_identity(&self) -> ClientIdentity {
-        self.transport_config.credentials.get_identity().to_client_identity()
+    pub fn get_identity(&self) -> &vsrlog_transport::Identity {
+        self.transport_config.credentials.get_identity()
     }
 
     fn select_runtime(&self) -> Result<ClientRuntime, ClientError> {

@@ -117,6 +117,11 @@ pub enum ClientError {
     /// The plain log has refused to store an offset.
     #[error(transparent)]
     Offset(#[from] OffsetError),
+    /// The cluster has revoked `limit` keys.
+    #[error(
+        "the cluster has reached its limit of {limit} revoked keys, so rotate the authority instead; the call had no effect"
+    )]
+    TooManyRevokedKeys { limit: usize },
     /// The status of `replica` is of another version; `message` is the parse error.
     #[error("cannot parse the status of replica {replica}: {message}")]
     InvalidStatus { replica: ReplicaId, message: String },

@@ -17,6 +17,7 @@ mod poller;
 mod position;
 mod process;
 mod read_ahead;
+mod revocation;
 mod router;
 mod runtime;
 mod subscription;

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use vsrlog_client_core::{Execution, Reply};
 use vsrlog_executor::typed::EncodingError;
+use vsrlog_format::access::Revocation;
 use vsrlog_format::entry::{EntryKind, EntryRange};
 use vsrlog_format::types::{OpNumber, ReplicaId, Timestamp};
 
@@ -66,7 +67,10 @@ fn decode_requests(reply: Reply) -> Result<FetchedRecords, ClientError> {
         message: format!("the reply is not a range of entries: {error}"),
         execution: Execution::NotExecuted,
     })?;
-    let requests = entries.iter().filter(|entry| entry.get_header().kind == EntryKind::Request);
+    let requests = entries.iter().filter(|entry| {
+        entry.get_header().kind == EntryKind::Request
+            && Revocation::decode_request(entry.get_body()).is_none()
+    });
     let records = Vec::from_iter(requests.map(|entry| Record {
         position: entry.get_header().op.into(),
         timestamp: entry.get_header().timestamp,

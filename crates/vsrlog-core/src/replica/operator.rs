@@ -1,5 +1,6 @@
 //! Passes each command of an operator to the part that executes it.
 
+use vsrlog_format::access::CommandRecord;
 use vsrlog_format::entry::Body;
 use vsrlog_format::message::{Payload, RejectionReason, RequestTimeMark, StatusQuery};
 use vsrlog_format::operator::{
@@ -17,7 +18,9 @@ impl Replica {
         query: StatusQuery,
         command: &Body,
     ) {
-        let result = match decode_command(command.get_bytes()) {
+        let command = decode_command(command.get_bytes());
+        let description = command.as_ref().ok().and_then(OperatorCommand::describe_change);
+        let result = match command {
             Ok(OperatorCommand::MarkTime(timestamp)) if self.consensus.is_backup() => {
                 let request = RequestTimeMark { timestamp };
                 self.send_to_replica(
@@ -48,6 +51,16 @@ impl Replica {
             Ok(OperatorCommand::SampleStages(_)) => Err(OperatorError::InvalidEncoding),
             Err(error) => Err(error),
         };
+        let caller_name = self.client_certificates.get_name(client.connection);
+        if let Some(description) = description.filter(|_| result.is_ok() && !caller_name.is_empty())
+            && let Some(primary) = self.consensus.find_primary_mut()
+        {
+            primary.admission.command_records.push_record(CommandRecord {
+                caller: client.identity,
+                caller_name,
+                description,
+            });
+        }
         let response = Payload::OperatorResponse(query, Body::new(encode_result(&result)));
         self.send_to_client(client.connection, response);
     }

@@ -105,6 +105,9 @@ pub struct ReplicaStatus {
     pub disk: Option<DiskStatus>,
     /// The memory of its state, if the state machine limits that.
     pub memory: Option<MemoryStatus>,
+    /// At a primary that has loaded them, the number of sessions and `max_sessions`.
+    #[serde(default)]
+    pub sessions: Option<(usize, usize)>,
     /// The processor time that its process has used. The server sets it in its answer to a client.
     pub processor_time: Option<std::time::Duration>,
     /// The versions of its library. The server sets them in its answer to a client.
@@ -366,6 +369,9 @@ impl Replica {
             certificate: None,
             disk: None,
             memory: self.state.get_memory_limits().get_status(refusals.unwrap_or_default()),
+            sessions: (self.consensus.find_primary()).and_then(|primary| {
+                Some((primary.admission.count_sessions()?, self.config.max_sessions))
+            }),
             processor_time: None,
             library: None,
         }

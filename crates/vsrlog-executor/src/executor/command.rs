@@ -8,6 +8,7 @@ use vsrlog_checkpoint::checkpoint::{
     CheckpointDescriptor, CheckpointError, CheckpointJob, ChunkId, Manifest,
 };
 use vsrlog_checkpoint::history_store::HistoryRoot;
+use vsrlog_format::access::Revocation;
 use vsrlog_format::entry::LogHead;
 use vsrlog_format::entry::{Body, Entry, EntryRange};
 use vsrlog_format::message::{Message, ReplyMark};
@@ -16,11 +17,12 @@ use vsrlog_format::quorum::Membership;
 use vsrlog_format::session::SessionSummary;
 use vsrlog_format::timeline::TimelineId;
 use vsrlog_format::types::{
-    Checksum, ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, Timestamp, View,
+    Checksum, ClientAddress, ClientIdentity, ConnectionId, OpNumber, RequestNumber, SessionId,
+    Timestamp, View,
 };
 
 use super::{DeferredPrefetch, DeferredRead};
-use crate::state_machine::RequestSelector;
+use crate::state_machine::{CallerSelector, RequestSelector};
 use crate::timer::PendingTimer;
 
 /// A chunk that a request needs, and that [`ExecutorCommand::Validate`] could not read.
@@ -73,7 +75,7 @@ pub enum ExecutorCommand {
     /// Prepares a request that is in the log, ahead of its `Apply`.
     Prepare(Entry),
     /// Answers `query` from the current state.
-    Read { connection: ConnectionId, read_id: u64, query: Bytes },
+    Read { connection: ConnectionId, caller: ClientIdentity, read_id: u64, query: Bytes },
     /// Captures the state, whose last entry is a `Checkpoint`.
     Capture { job_id: u64 },
     /// Reads chunks from the captured checkpoint, which is now written. Overtakes blocked commands.
@@ -115,6 +117,11 @@ pub enum ExecutorEvent {
     ValidatedForPrimary { query_checksum: Checksum, results: Body },
     /// The state machine has returned another selector for a finished or restored checkpoint.
     RequestSelectorChanged(Option<RequestSelector>),
+    /// The state machine has returned another selector of the callers that may read the log.
+    LogReadersChanged(Option<CallerSelector>),
+    /// The host must close the connections with these keys before it passes on any later output, and call
+    /// `Replica::revoke_keys` before it passes on any later event. The replica ignores this one.
+    KeysRevoked(Vec<Revocation>),
     /// Precedes `SessionsLoaded` if a restart would read data without field names, which a checkpoint replaces.
     FirstFormatFound,
     /// The sessions are loaded after a request that frees space, and no capture has followed that request.

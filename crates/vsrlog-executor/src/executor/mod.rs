@@ -12,6 +12,7 @@ mod preparation;
 mod reads;
 mod rebase;
 mod replies;
+mod revocations;
 mod state;
 mod timers;
 
@@ -31,6 +32,7 @@ use vsrlog_checkpoint::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointJob, CheckpointWriter,
 };
 use vsrlog_checkpoint::checkpoint::{ChunkId, ChunkStore, Manifest};
+use vsrlog_format::access::{CallerName, Revocation};
 use vsrlog_format::entry::{Entry, EntryBody, EntryHeader, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
 use vsrlog_format::format::{FIRST_FORMAT, SEVENTH_FORMAT, SIXTH_FORMAT};
 use vsrlog_format::message::{RejectionReason, ReplyMark};
@@ -45,8 +47,8 @@ use self::reads::PendingJobs;
 use self::state::ExecutorState;
 use crate::age::TimeSteps;
 use crate::state_machine::{
-    ApplyContext, RequestSelector, StateMachine, UnsupportedVersion, apply_request, is_deletion,
-    validate_requests,
+    ApplyContext, CallerSelector, RequestSelector, StateMachine, UnsupportedVersion, apply_request,
+    is_deletion, validate_requests,
 };
 use crate::timer::{PendingTimer, compute_running_ns};
 use crate::typed::{encode_oversized_reply_error, find_reply_value};
@@ -94,6 +96,8 @@ pub struct Executor<S> {
     last_required_op: Option<OpNumber>,
     /// The last value of [`StateMachine::get_request_selector`].
     request_selector: Option<RequestSelector>,
+    /// The last value of [`StateMachine::get_log_readers`].
+    log_readers: Option<CallerSelector>,
     /// The value of the last [`ExecutorEvent::PendingTimerChanged`] since a restore began.
     reported_timer: Option<PendingTimer>,
     /// What remains of the last [`ExecutorCommand::RouteReplies`].
@@ -122,6 +126,7 @@ impl<S: StateMachine> Executor<S> {
             has_uncaptured_deletion: false,
             last_required_op: None,
             request_selector: None,
+            log_readers: None,
             reported_timer: None,
             routes: VecDeque::new(),
             marks: Vec::new(),
@@ -205,7 +210,7 @@ impl<S: StateMachine> Executor<S> {
     fn cancel_blocked_commands(&mut self, emit: &mut impl FnMut(ExecutorOutput)) {
         for command in std::mem::take(&mut self.blocked_commands) {
             match &command {
-                ExecutorCommand::Read { connection, read_id, query } => {
+                ExecutorCommand::Read { connection, read_id, query, .. } => {
                     let route = self.route_read(*connection, *read_id, query);
                     route.send_result(Err(RejectionReason::ReadUnavailable), emit);
                 }
@@ -255,6 +260,7 @@ impl<S: StateMachine> Executor<S> {
                         group.iter().try_for_each(|entry| self.apply_entry(entry, emit))
                     });
                 self.report_pending_timer(emit);
+                self.report_log_readers(emit);
                 emit(self.report_applied());
                 result?;
             }
@@ -283,8 +289,8 @@ impl<S: StateMachine> Executor<S> {
                 emit(ExecutorOutput::Event(event));
             }
             ExecutorCommand::Prepare(ref entry) => self.prepare_entry(entry, true),
-            ExecutorCommand::Read { connection, read_id, ref query } => {
-                self.answer_read(self.route_read(connection, read_id, query), query, emit)?;
+            ExecutorCommand::Read { connection, caller, read_id, ref query } => {
+                self.answer_read(self.route_read(connection, read_id, query), caller, query, emit)?;
             }
             ExecutorCommand::Capture { job_id } => {
                 self.state_machine.prepare_capture(&self.get_applied_context());
@@ -298,6 +304,8 @@ impl<S: StateMachine> Executor<S> {
             }
             ExecutorCommand::Restore(ref descriptor) => {
                 self.restore_state(descriptor, emit)?;
+                self.report_restored_revocations(emit);
+                self.report_log_readers(emit);
                 emit(self.state.report_view(self.state.applied));
                 self.report_adopted(emit);
                 self.report_pending_timer(emit);
@@ -370,6 +378,7 @@ impl<S: StateMachine> Executor<S> {
                 if (parameters.resets_reply_checksum || is_upgrade) && parent.op > OpNumber(0) {
                     if !self.marks.is_empty() {
                         self.report_pending_timer(emit);
+                        self.report_log_readers(emit);
                         emit(self.report_applied());
                     }
                     let mark = ReplyMark { op: header.op, checksum: self.state.reply_checksum };
@@ -382,17 +391,22 @@ impl<S: StateMachine> Executor<S> {
                 if !parameters.timeline.is_none() {
                     self.state.timelines.push_timeline(original_op, parameters.timeline);
                 }
+                self.report_log_readers(emit);
                 emit(self.state.report_view(header.to_head()));
             }
-            EntryBody::Register(registration) => {
+            EntryBody::Register(registration, name) => {
                 if header.session != SessionId(0) {
                     self.state
                         .sessions
                         .expire_session(header.session)
                         .map_err(|error| refuse(&error))?;
                 }
-                (self.state.sessions.register_session(SessionId(original_op.0), registration))
-                    .map_err(|error| refuse(&error))?;
+                (self.state.sessions.register_session(
+                    SessionId(original_op.0),
+                    registration,
+                    name,
+                ))
+                .map_err(|error| refuse(&error))?;
             }
             EntryBody::Request(request) => {
                 let context = self.create_context(header, original_op, time_steps)?;
@@ -415,6 +429,10 @@ impl<S: StateMachine> Executor<S> {
             EntryBody::Timer => {
                 self.apply_timer_entry(&self.create_entry_context(header, original_op, time_steps))
             }
+            EntryBody::OperatorCommand(record) => self.apply_command_record(
+                self.create_entry_context(header, original_op, time_steps),
+                &record,
+            ),
             EntryBody::Marker => {}
             EntryBody::Reconfigure(membership) => {
                 let epoch = self.state.membership.as_ref().map(Membership::get_epoch);
@@ -448,9 +466,14 @@ impl<S: StateMachine> Executor<S> {
         original_op: OpNumber,
         time_steps: TimeSteps,
     ) -> Result<ApplyContext, Failure> {
-        let caller = self.state.sessions.check_request(header);
+        let (caller, caller_name) = self
+            .state
+            .sessions
+            .check_request(header)
+            .map_err(|error| refuse_entry(header, &error))?;
         Ok(ApplyContext {
-            caller: caller.map_err(|error| refuse_entry(header, &error))?,
+            caller,
+            caller_name,
             is_refused: header.kind == EntryKind::RefusedRequest,
             validator_address: self
                 .state_machine
@@ -489,6 +512,7 @@ impl<S: StateMachine> Executor<S> {
     fn get_applied_context(&self) -> ApplyContext {
         ApplyContext {
             caller: ClientIdentity::default(),
+            caller_name: CallerName::UNKNOWN,
             is_refused: false,
             exceeds_memory_limit: false,
             op: self.state.op_gaps.to_original_op(self.state.applied.op),
@@ -513,10 +537,17 @@ impl<S: StateMachine> Executor<S> {
         request_checksum: Checksum,
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), Failure> {
-        self.check_request(header, request, context.version)?;
-        self.state_machine.prefetch_request(context, request, &self.checkpoint)?;
-        let prepared = self.prepared.take_value(header);
-        let reply = apply_request(&mut self.state_machine, context, request, prepared);
+        let reply = match Revocation::decode_request(request) {
+            Some(revocation) if context.format >= SEVENTH_FORMAT => {
+                self.apply_revocation(context, &revocation, emit)
+            }
+            _ => {
+                self.check_request(header, request, context.version)?;
+                self.state_machine.prefetch_request(context, request, &self.checkpoint)?;
+                let prepared = self.prepared.take_value(header);
+                apply_request(&mut self.state_machine, context, request, prepared)
+            }
+        };
         // A boxed slice has no spare capacity that the reply budget would not count.
         let reply = Bytes::from(reply.into_boxed_slice());
         let (request_checksum, is_too_large) =

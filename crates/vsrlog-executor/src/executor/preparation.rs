@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hint::black_box;
 
 use vsrlog_checkpoint::checkpoint::CheckpointError;
+use vsrlog_format::access::Revocation;
 use vsrlog_format::entry::{Body, Entry, EntryHeader, EntryKind};
 use vsrlog_format::message::join_requests;
 use vsrlog_format::quorum::INITIAL_VERSION;
@@ -55,7 +56,11 @@ impl<S: StateMachine> Executor<S> {
             .prefetch_sessions(entries.iter().map(|entry| entry.get_header().session));
         entries.iter().for_each(|entry| self.prepare_entry(entry, false));
         let (mut requests, mut request_count) = ([&[][..]; PREPARATION_GROUP_SIZE], 0);
-        for entry in entries.iter().filter(|entry| entry.get_header().kind == EntryKind::Request) {
+        let is_request = |entry: &&Entry| {
+            entry.get_header().kind == EntryKind::Request
+                && Revocation::decode_request(entry.get_body()).is_none()
+        };
+        for entry in entries.iter().filter(is_request) {
             (requests[request_count], request_count) = (entry.get_body(), request_count + 1);
         }
         if request_count > 0 {
@@ -70,6 +75,7 @@ impl<S: StateMachine> Executor<S> {
         let requests = &self.prepared.0;
         let position = requests.binary_search_by_key(&op, |request| request.op);
         if kind != EntryKind::Request
+            || Revocation::decode_request(entry.get_body()).is_some()
             || position.is_ok_and(|index| requests[index].body_checksum == body_checksum)
         {
             return;

@@ -11,11 +11,11 @@ use vsrlog_checkpoint::checkpoint::{CheckpointError, ChunkStore};
 use vsrlog_format::entry::{Body, MAX_PAYLOAD_SIZE};
 use vsrlog_format::message::{Payload, ReadReply, Rejection, RejectionReason};
 use vsrlog_format::timeline::TimelineId;
-use vsrlog_format::types::{ConnectionId, OpNumber, SessionId};
+use vsrlog_format::types::{ClientIdentity, ConnectionId, OpNumber, SessionId};
 
 use super::replies::ClientSender;
 use super::{Executor, ExecutorEvent, ExecutorOutput};
-use crate::state_machine::{ReadJob, StateMachine};
+use crate::state_machine::{ReadAnswer, ReadJob, StateMachine};
 
 /// The unfinished jobs of one connection. Further reads that need one are refused.
 const MAX_CONNECTION_JOB_COUNT: usize = 64;
@@ -178,20 +178,39 @@ impl<S: StateMachine> Executor<S> {
         ReadRoute { sender, connection, read_id, query_bytes: query.len(), op, timeline }
     }
 
+    fn evaluate_query(
+        &mut self,
+        caller: ClientIdentity,
+        query: &[u8],
+    ) -> Result<ReadAnswer, CheckpointError> {
+        let Self { state, state_machine, checkpoint, .. } = self;
+        Ok(if let Some(answer) = state.timelines.answer_query(query) {
+            ReadAnswer::Ready(answer)
+        } else if let Some(answer) = state.revoked_keys.answer_query(query) {
+            ReadAnswer::Ready(answer)
+        } else if let Some(answer) = state_machine.read_restricted(caller, query, checkpoint)? {
+            answer
+        } else if let Some(job) = state_machine.defer_read(query, checkpoint)? {
+            ReadAnswer::Deferred(job)
+        } else {
+            state_machine.prefetch_query(query, checkpoint)?;
+            ReadAnswer::Ready(state_machine.read(query))
+        })
+    }
+
     pub(super) fn answer_read(
         &mut self,
         route: ReadRoute,
+        caller: ClientIdentity,
         query: &[u8],
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), CheckpointError> {
-        if let Some(answer) = self.state.timelines.answer_query(query) {
-            route.send_result(Ok(answer), emit);
-            return Ok(());
-        }
-        let Some(job) = self.state_machine.defer_read(query, &self.checkpoint)? else {
-            self.state_machine.prefetch_query(query, &self.checkpoint)?;
-            route.send_result(Ok(self.state_machine.read(query)), emit);
-            return Ok(());
+        let job = match self.evaluate_query(caller, query)? {
+            ReadAnswer::Deferred(job) => job,
+            ReadAnswer::Ready(answer) => {
+                route.send_result(Ok(answer), emit);
+                return Ok(());
+            }
         };
         // The lock is released before `emit`, which may run the job.
         let insertion = lock_jobs(&self.pending_jobs).insert_read(&route);
@@ -258,7 +277,12 @@ mod tests {
         let mut executor = Executor::new(ReplicaId(0), DeferringMachine, store);
         let mut send_read = |connection: usize, read_id: usize| {
             let (connection, read_id) = (ConnectionId(connection as u64), read_id as u64);
-            let command = ExecutorCommand::Read { connection, read_id, query: Bytes::new() };
+            let command = ExecutorCommand::Read {
+                connection,
+                caller: ClientIdentity::READER,
+                read_id,
+                query: Bytes::new(),
+            };
             let mut outputs = Vec::new();
             executor.handle_command(command, &mut |output| outputs.push(output));
             outputs

@@ -1,7 +1,10 @@
 //! The executor's part of a checkpoint, in both formats.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Section};
+use vsrlog_format::access::RevokedKeys;
 use vsrlog_format::entry::LogHead;
 use vsrlog_format::format::{CURRENT_FORMAT, FIRST_FORMAT, SIXTH_FORMAT};
 use vsrlog_format::membership_encoding::FirstFormatMembership;
@@ -49,6 +52,8 @@ pub(super) struct ExecutorState {
     /// Whether a reply has entered `reply_checksum` as a digest, so that `sessions` may differ in their bytes.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(super) has_typed_replies: bool,
+    #[serde(skip_serializing_if = "RevokedKeys::is_empty")]
+    pub(super) revoked_keys: Arc<RevokedKeys>,
 }
 
 fn is_zero(value: &u64) -> bool {
@@ -149,8 +154,6 @@ impl ExecutorState {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use bytes::Bytes;
     use vsrlog_checkpoint::checkpoint::{Manifest, MemoryChunkStore};
     use vsrlog_format::entry::{Body, Entry, EntryContent, EntryKind};
@@ -169,7 +172,7 @@ mod tests {
             ViewParameters { max_retained_reply_bytes: 32 << 20, ..Default::default() };
         state.sessions.set_parameters(parameters);
         let registration = Registration { nonce: 1.into(), owner: Default::default() };
-        state.sessions.register_session(SESSION, registration).unwrap();
+        state.sessions.register_session(SESSION, registration, Default::default()).unwrap();
         for (number, reply) in (1_u16..).zip([Some(reply.clone()), None]) {
             let content = EntryContent {
                 session: SESSION,

@@ -364,6 +364,8 @@ pub enum RejectionReason {
     Diverged = 17,
     /// [`Read`] or [`StaleRead`]: the same. Retry, here or at another replica.
     ReadDiverged = 18,
+    /// [`RequestEntries`]: the state machine does not let the connection's certificate read the log.
+    NotGranted = 24,
 }
 
 define_wire_struct! {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{CloseSession, DecodeError, HEADER_SIZE, Register, Registered, RejectionReason};
 use super::{Request, define_wire_struct};
+use crate::access::{CallerName, KeyTag};
 use crate::entry::{Body, MAX_PAYLOAD_SIZE};
 use crate::types::{
     ClientIdentity, OpNumber, RegistrationNonce, RequestNumber, SessionId, Timestamp,
@@ -64,7 +65,7 @@ define_wire_struct! {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant is documented at the type of its fields")]
 pub enum Submission {
-    Register(Register),
+    Register(Register, CallerName),
     Request(Request, Body),
     Close(CloseSession),
 }
@@ -74,7 +75,7 @@ impl Submission {
     pub fn get_size(&self) -> usize {
         match self {
             Self::Request(_, body) => HEADER_SIZE + body.get_bytes().len(),
-            Self::Register(_) | Self::Close(_) => HEADER_SIZE,
+            Self::Register(..) | Self::Close(_) => HEADER_SIZE,
         }
     }
 }
@@ -86,6 +87,8 @@ pub struct Forwarded {
     pub token: u64,
     /// The identity that the entry point has authenticated.
     pub identity: ClientIdentity,
+    /// The key with which it has.
+    pub key_tag: KeyTag,
     /// What the client sent. A bundle omits [`Request::retry_count`] and [`Request::copy_recipients`].
     pub submission: Submission,
 }
@@ -94,14 +97,14 @@ pub struct Forwarded {
 #[derive(Serialize, Deserialize)]
 struct PackedItem {
     token_increase: u64,
-    /// Absent if it is that of the previous item.
-    identity: Option<[u8; 16]>,
+    /// The identity and the key tag. Absent if they are those of the previous item.
+    sender: Option<([u8; 16], u32)>,
     fields: PackedFields,
 }
 
 #[derive(Serialize, Deserialize)]
 enum PackedFields {
-    Register { nonce: [u8; 16], previous_session: u64 },
+    Register { nonce: [u8; 16], previous_session: u64, name: CallerName },
     Request { session: u64, number: u64, unacknowledged_count: u64, body_size: u32 },
     Close { session: u64 },
 }
@@ -111,7 +114,7 @@ enum PackedFields {
 pub struct BundleWriter {
     bytes: Vec<u8>,
     token: u64,
-    identity: Option<ClientIdentity>,
+    sender: Option<([u8; 16], u32)>,
 }
 
 impl BundleWriter {
@@ -123,8 +126,12 @@ impl BundleWriter {
     /// Appends `item`.
     pub fn push_item(&mut self, item: &Forwarded) {
         let (fields, body): (_, &[u8]) = match &item.submission {
-            Submission::Register(Register { nonce, previous_session }) => (
-                PackedFields::Register { nonce: nonce.0, previous_session: previous_session.0 },
+            Submission::Register(Register { nonce, previous_session }, name) => (
+                PackedFields::Register {
+                    nonce: nonce.0,
+                    previous_session: previous_session.0,
+                    name: *name,
+                },
                 &[],
             ),
             Submission::Request(request, body) => {
@@ -138,10 +145,11 @@ impl BundleWriter {
             }
             Submission::Close(close) => (PackedFields::Close { session: close.session.0 }, &[]),
         };
-        let is_new_identity = self.identity.replace(item.identity) != Some(item.identity);
+        let sender = (item.identity.0, item.key_tag.0);
+        let is_new_sender = self.sender.replace(sender) != Some(sender);
         let packed = PackedItem {
             token_increase: item.token.wrapping_sub(std::mem::replace(&mut self.token, item.token)),
-            identity: is_new_identity.then_some(item.identity.0),
+            sender: is_new_sender.then_some(sender),
             fields,
         };
         postcard::to_io(&packed, &mut self.bytes).expect("a vector accepts every write");
@@ -159,25 +167,28 @@ impl BundleWriter {
 pub struct BundleReader {
     bytes: Bytes,
     token: u64,
-    identity: Option<ClientIdentity>,
+    sender: Option<([u8; 16], u32)>,
 }
 
 impl BundleReader {
     /// Starts at the first item of `body`. The items share its memory.
     pub fn new(body: &Body) -> Self {
-        Self { bytes: body.get_bytes().clone(), token: 0, identity: None }
+        Self { bytes: body.get_bytes().clone(), token: 0, sender: None }
     }
 
     fn read_item(&mut self) -> Option<Forwarded> {
         let (packed, remainder) = postcard::take_from_bytes::<PackedItem>(&self.bytes).ok()?;
         self.bytes.advance(self.bytes.len() - remainder.len());
         self.token = self.token.wrapping_add(packed.token_increase);
-        self.identity = packed.identity.map(ClientIdentity).or(self.identity);
+        self.sender = packed.sender.or(self.sender);
         let submission = match packed.fields {
-            PackedFields::Register { nonce, previous_session } => Submission::Register(Register {
-                nonce: RegistrationNonce(nonce),
-                previous_session: SessionId(previous_session),
-            }),
+            PackedFields::Register { nonce, previous_session, name } => Submission::Register(
+                Register {
+                    nonce: RegistrationNonce(nonce),
+                    previous_session: SessionId(previous_session),
+                },
+                name,
+            ),
             PackedFields::Request { session, number, unacknowledged_count, body_size } => {
                 if body_size as usize > self.bytes.len().min(MAX_PAYLOAD_SIZE) {
                     return None;
@@ -190,7 +201,13 @@ impl BundleReader {
                 Submission::Close(CloseSession { session: SessionId(session) })
             }
         };
-        Some(Forwarded { token: self.token, identity: self.identity?, submission })
+        let (identity, key_tag) = self.sender?;
+        Some(Forwarded {
+            token: self.token,
+            identity: ClientIdentity(identity),
+            key_tag: KeyTag(key_tag),
+            submission,
+        })
     }
 }
 

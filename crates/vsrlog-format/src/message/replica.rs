@@ -415,8 +415,10 @@ define_wire_struct! {
         session: SessionId,
         /// See [`Request::number`].
         number: RequestNumber,
-        /// See [`Request::acknowledged`].
-        acknowledged: RequestNumber,
+        /// `number` minus [`Request::acknowledged`], or 0, which no primary admits, if that does not fit.
+        unacknowledged_count: u32,
+        /// The key with which the entry point has authenticated `identity`.
+        key_tag: crate::access::KeyTag,
         /// The entry point, and the replicas that get the body from it or from the client.
         recipients: ReplicaSet,
         /// See [`Request::copy_recipients`].
@@ -428,17 +430,28 @@ impl ForwardedRequest {
     /// Returns the fields for the `request` of the client with `identity`.
     pub fn new(
         token: u64,
-        identity: ClientIdentity,
+        (identity, key_tag): (ClientIdentity, crate::access::KeyTag),
         request: Request,
         recipients: ReplicaSet,
     ) -> Self {
         let Request { session, number, acknowledged, copy_recipients, .. } = request;
-        Self { token, identity, session, number, acknowledged, recipients, copy_recipients }
+        let unacknowledged_count = number.count_since(acknowledged).try_into().unwrap_or(0);
+        Self {
+            token,
+            identity,
+            session,
+            number,
+            unacknowledged_count,
+            key_tag,
+            recipients,
+            copy_recipients,
+        }
     }
 
     /// Returns the client's fields.
     pub fn to_request(&self) -> Request {
-        let Self { session, number, acknowledged, .. } = *self;
+        let Self { session, number, unacknowledged_count, .. } = *self;
+        let acknowledged = RequestNumber(number.0.saturating_sub(unacknowledged_count.into()));
         Request::new(session, number, acknowledged)
     }
 }

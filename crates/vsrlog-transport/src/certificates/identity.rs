@@ -4,6 +4,7 @@ use std::fmt;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use rustls::pki_types::CertificateDer;
+use vsrlog_format::access::CallerName;
 use vsrlog_format::quorum::MAX_REPLICA_COUNT;
 use vsrlog_format::route::NodeId;
 use vsrlog_format::types::{ClientIdentity, ReplicaId};
@@ -33,15 +34,24 @@ impl Identity {
     /// Returns the owner of the sessions of this identity. It depends only on the role and the
     /// name, so sessions survive the replacement of a certificate.
     pub fn to_client_identity(&self) -> ClientIdentity {
-        if let Self::Reader(_) = self {
-            return ClientIdentity::READER;
-        }
         let hash = digest(&SHA256, self.to_dns_name().as_bytes());
         let prefix = *hash.as_ref().first_chunk().expect("SHA-256 yields 32 bytes");
-        ClientIdentity::new(
-            u128::from_le_bytes(prefix),
-            matches!(self, Self::Operator(_) | Self::Node(_)),
-        )
+        match (self, u128::from_le_bytes(prefix)) {
+            (Self::Reader(_), name_hash) => ClientIdentity::new_reader(name_hash),
+            (_, name_hash) => {
+                ClientIdentity::new(name_hash, matches!(self, Self::Operator(_) | Self::Node(_)))
+            }
+        }
+    }
+
+    /// Returns the name that the log records for this identity. It is empty unless [`Self::is_valid`] holds.
+    pub fn to_caller_name(&self) -> CallerName {
+        let name = match self {
+            Self::Client(name) | Self::Operator(name) | Self::Reader(name) => name,
+            Self::Replica(replica) => &format!("replica.{replica}"),
+            Self::Node(node) => &format!("node.{node}"),
+        };
+        CallerName::from_bytes(name.as_bytes()).filter(|_| self.is_valid()).unwrap_or_default()
     }
 
     /// Returns the id of a replica or a node among its peers. A replica outside a deployment is a node by itself.
@@ -76,7 +86,8 @@ impl Identity {
         }
     }
 
-    pub(super) fn is_valid(&self) -> bool {
+    /// Returns whether a certificate can have this identity.
+    pub fn is_valid(&self) -> bool {
         match self {
             Self::Replica(replica) => replica.to_index() < MAX_REPLICA_COUNT,
             Self::Node(_) => true,

@@ -21,8 +21,8 @@ pub use credentials::Credentials;
 pub use identity::Identity;
 pub(crate) use identity::{ANY_REPLICA_NAME, to_peer_id};
 pub use pem_file::Certificate;
-pub(crate) use pem_file::KeyFingerprint;
 use pem_file::PemFile;
+pub(crate) use vsrlog_format::access::KeyFingerprint;
 
 /// Why certificates cannot be generated, saved or loaded.
 #[derive(Debug, thiserror::Error)]

@@ -10,6 +10,7 @@ use std::{fs, io};
 use aws_lc_rs::digest::{SHA256, digest};
 use rustls::pki_types::pem::{Error as PemError, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use vsrlog_format::access::{KeyFingerprint, Revocation};
 use x509_parser::extensions::GeneralName;
 use x509_parser::time::ASN1Time;
 
@@ -21,9 +22,6 @@ pub(super) const WARNING_PERIOD: Duration = Duration::from_secs(90 * 86_400);
 pub(super) const GROUP_PREFIX_URI: &str = "vsrlog:group-prefix:";
 const CERTIFICATE_TAG: &str = "CERTIFICATE";
 const BEGIN_MARKER: &str = "-----BEGIN";
-
-/// The SHA-256 hash of a `SubjectPublicKeyInfo`, which a renewal keeps.
-pub(crate) type KeyFingerprint = [u8; 32];
 
 /// PEM text, and the path by which errors refer to it.
 #[derive(Clone, PartialEq, Eq)]
@@ -142,7 +140,17 @@ impl Certificate {
         encode_section(&pem::Pem::new(CERTIFICATE_TAG, self.der.to_vec()))
     }
 
-    pub(crate) fn compute_key_fingerprint(&self) -> KeyFingerprint {
+    /// Returns the argument that revokes its key, or `None` for an authority.
+    pub fn to_revocation(&self) -> Option<Revocation> {
+        self.identity.as_ref().map(|identity| Revocation {
+            fingerprint: self.compute_key_fingerprint(),
+            owner: identity.to_client_identity(),
+            owner_name: identity.to_caller_name(),
+        })
+    }
+
+    /// Returns the hash of its public key, which a renewal keeps.
+    pub fn compute_key_fingerprint(&self) -> KeyFingerprint {
         digest(&SHA256, &self.public_key).as_ref().try_into().expect("SHA-256 yields 32 bytes")
     }
 

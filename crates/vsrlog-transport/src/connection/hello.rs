@@ -36,6 +36,7 @@ const CLOSE_NOT_FORMED: u32 = 6;
 const CLOSE_NOT_CONVERTED: u32 = 7;
 const CLOSE_UNKNOWN_GROUP: u32 = 8;
 const CLOSE_GROUP_NOT_PERMITTED: u32 = 9;
+const CLOSE_KEY_LISTED: u32 = 10;
 /// Says that the closer has not seen its cluster start a view.
 const FIRST_VIEW_FLAG: u8 = 1;
 
@@ -170,6 +171,7 @@ pub(crate) fn encode_close(error: &ConnectionError, owner: &LinkOwner) -> (VarIn
         ConnectionError::DuplicateReplica => (CLOSE_DUPLICATE_REPLICA, Bytes::new()),
         ConnectionError::UnknownGroup => (CLOSE_UNKNOWN_GROUP, Bytes::new()),
         ConnectionError::GroupNotPermitted => (CLOSE_GROUP_NOT_PERMITTED, Bytes::new()),
+        ConnectionError::PeerKeyListed => (CLOSE_KEY_LISTED, Bytes::new()),
         ConnectionError::NotFormed => (CLOSE_NOT_FORMED, Bytes::new()),
         ConnectionError::NotConverted => (CLOSE_NOT_CONVERTED, Bytes::new()),
         _ => (CLOSE_NORMAL, Bytes::new()),
@@ -214,6 +216,7 @@ pub(crate) fn decode_close(
             Ok(CLOSE_DUPLICATE_REPLICA) => ConnectionError::DuplicateReplica,
             Ok(CLOSE_UNKNOWN_GROUP) => ConnectionError::UnknownGroup,
             Ok(CLOSE_GROUP_NOT_PERMITTED) => ConnectionError::GroupNotPermitted,
+            Ok(CLOSE_KEY_LISTED) => ConnectionError::OwnKeyListed,
             Ok(CLOSE_NOT_FORMED) => ConnectionError::NotFormed,
             Ok(CLOSE_NOT_CONVERTED) => ConnectionError::NotConverted,
             _ => ConnectionError::Closed,

@@ -6,6 +6,7 @@ use std::any::Any;
 use std::time::{Duration, Instant, SystemTime};
 
 use rustls::pki_types::{CertificateDer, UnixTime};
+use vsrlog_format::types::ClusterId;
 
 use crate::certificates::{Certificate, Credentials, Identity, KeyFingerprint};
 use crate::error::ConnectionError;
@@ -23,6 +24,8 @@ pub(crate) struct PeerCertificate {
     pub(super) key_fingerprint: KeyFingerprint,
     /// The generation of the [`ReplicaKeys`] that last admitted the key.
     key_generation: Option<u64>,
+    /// The generation of the revocations that last admitted the key, and the group for which they did.
+    last_admission: (u64, ClusterId),
 }
 
 impl PeerCertificate {
@@ -39,6 +42,7 @@ impl PeerCertificate {
         Some(Self {
             key_fingerprint: certificate.compute_key_fingerprint(),
             key_generation: None,
+            last_admission: (0, ClusterId::UNASSIGNED),
             identity: certificate.identity?,
             group_prefixes: certificate.group_prefixes,
             expiry_deadline: Instant::now().checked_add(validity),
@@ -65,8 +69,19 @@ impl PeerCertificate {
         }
     }
 
-    /// Fails if the peer is a removed replica.
-    pub(super) fn check_revocation(&mut self, keys: &ReplicaKeys) -> Result<(), ConnectionError> {
+    /// Fails if the peer is a removed replica, or an operator has revoked its key for `group_id`.
+    pub(super) fn check_revocation(
+        &mut self,
+        keys: &ReplicaKeys,
+        group_id: ClusterId,
+    ) -> Result<(), ConnectionError> {
+        let admission = (keys.revocations.get_generation(), group_id);
+        if admission.0 > 0 && admission != self.last_admission {
+            if keys.revocations.is_revoked(group_id, self.key_fingerprint) {
+                return Err(ConnectionError::PeerKeyListed);
+            }
+            self.last_admission = admission;
+        }
         if let Identity::Replica(replica) = self.identity
             && let generation = Some(keys.get_generation())
             && generation != self.key_generation

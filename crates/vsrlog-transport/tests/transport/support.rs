@@ -188,7 +188,7 @@ impl Replica {
 
     pub(crate) fn wait_for_client(&self) -> ClientAddress {
         self.wait_for_event(|event| match event {
-            ReplicaEvent::ClientConnected(address, _) => Some(address),
+            ReplicaEvent::ClientConnected(address, ..) => Some(address),
             _ => None,
         })
     }

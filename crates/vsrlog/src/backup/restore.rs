@@ -211,6 +211,29 @@ fn restore_into(
 }
 
 impl Repository {
+    /// Returns the op before the first entry with `timestamp` or a later one, or `None` unless the backups show which that is.
+    pub fn find_op_before_time(
+        &self,
+        timestamp: vsrlog_format::types::Timestamp,
+    ) -> Result<Option<OpNumber>, BackupError> {
+        let ranges = &self.catalog.log_ranges;
+        let Some(range) = ranges.iter().find(|range| range.head.timestamp >= timestamp) else {
+            return Ok(None);
+        };
+        let Some(entries) = self.read_entries(range, range.first_op..=range.head.op)? else {
+            return Ok(None);
+        };
+        let earlier_count =
+            entries.iter().take_while(|entry| entry.get_header().timestamp < timestamp).count();
+        let op = range.first_op - 1 + earlier_count as u64;
+        // The time may lie in a gap of the log.
+        let checkpoint_heads = self.catalog.checkpoints.iter().map(|checkpoint| checkpoint.head);
+        let mut heads = ranges.iter().map(|range| range.head).chain(checkpoint_heads);
+        let is_adjacent =
+            earlier_count > 0 || heads.any(|head| head.op == op && head.timestamp < timestamp);
+        Ok(is_adjacent.then_some(self.load_op_gaps()?.to_original_op(op)))
+    }
+
     /// Returns the last op that a restore keeps, if later entries get new ops because they are not known to be committed.
     pub fn find_last_kept_op(&self) -> Result<Option<OpNumber>, BackupError> {
         if self.catalog.first_unconfirmed_op.is_none() {

@@ -5,6 +5,7 @@
 mod actions;
 mod catalog_calls;
 mod directories;
+mod revocations;
 mod state_machines;
 mod status;
 mod supervisor;
@@ -101,6 +102,7 @@ impl NodeBuilder {
         let Self { config, id, state_machines } = self;
         config.check_deployment().map_err(ReplicaError::from)?;
         let node = Node::start(&config, id)?;
+        revocations::load_revocations(&node, &config.nodes[id.to_index()].data_directory);
         let options = ClientOptions {
             timeout: CALL_TIMEOUT,
             connect_timeout: CALL_TIMEOUT,

@@ -96,6 +96,7 @@ impl Supervisor {
                 result = context.node.wait_async() => result.map_err(NodeError::Node),
                 error = send_heartbeats(&context) => Err(NodeError::Refused(error)),
                 never = submit_plans(&context, catalog_membership) => match never {},
+                never = super::revocations::follow_revocations(&context) => match never {},
                 never = supervisor.reconcile_forever() => match never {},
             };
             supervisor.tasks.abort_all();

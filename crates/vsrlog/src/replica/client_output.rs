@@ -38,6 +38,11 @@ impl ClientOutput {
         }
     }
 
+    /// No later message reaches a client with one of the keys of `revocations`.
+    pub(super) fn revoke_keys(&self, revocations: &[crate::identity::Revocation]) {
+        self.transport.revoke_keys(revocations);
+    }
+
     /// Returns whether a read of `connection` may start.
     pub(super) fn can_respond(&self, connection: ConnectionId) -> bool {
         self.response_budget.can_respond(connection)

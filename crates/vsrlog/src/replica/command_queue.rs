@@ -178,7 +178,12 @@ mod tests {
 
     fn create_reads(count: u64) -> impl Iterator<Item = ExecutorCommand> {
         let (connection, query) = (ConnectionId(1), bytes::Bytes::new);
-        (0..count).map(move |read_id| ExecutorCommand::Read { connection, read_id, query: query() })
+        (0..count).map(move |read_id| ExecutorCommand::Read {
+            connection,
+            caller: Default::default(),
+            read_id,
+            query: query(),
+        })
     }
 
     #[test]

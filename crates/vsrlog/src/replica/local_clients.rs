@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use vsrlog_client::client::LocalLink;
 use vsrlog_format::message::Message;
-use vsrlog_format::types::{ClientAddress, ClientIdentity, ConnectionId, ReplicaId};
+use vsrlog_format::types::{ClientAddress, ConnectionId, ReplicaId};
 
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
@@ -36,11 +36,11 @@ impl LocalClients {
         Arc::new(Self { replica, protocol: Arc::downgrade(protocol), state: Mutex::default() })
     }
 
-    /// Returns the client's end of a new link. `identity` must be that of its certificate, so that
+    /// Returns the client's end of a new link. `owner` must be that of its certificate, so that
     /// its session also works over the network.
     pub(super) fn open_link(
         &self,
-        identity: ClientIdentity,
+        owner: &crate::certificates::Identity,
     ) -> (LocalLink, UnboundedReceiver<Message>) {
         let (sender, receiver) = unbounded_channel();
         let mut state = self.lock_state();
@@ -49,14 +49,16 @@ impl LocalClients {
         state.senders.retain(|_, sender| !sender.is_closed());
         state.senders.insert(connection, sender);
         drop(state);
-        let (protocol, address) =
-            (Weak::clone(&self.protocol), ClientAddress { connection, identity });
+        let (protocol, address) = (
+            Weak::clone(&self.protocol),
+            ClientAddress { connection, identity: owner.to_client_identity() },
+        );
         let send_event = move |event| {
             if let Some(protocol) = protocol.upgrade() {
                 protocol.send_event(event);
             }
         };
-        send_event(Event::LocalClientConnected(connection));
+        send_event(Event::LocalClientConnected(connection, Box::new(owner.to_caller_name())));
         let send_message =
             move |message| send_event(Event::LocalClientMessage(address, Box::new(message)));
         (LocalLink::new(self.replica, send_message), receiver)

@@ -56,6 +56,7 @@ pub struct Node {
     /// Absent once the node stops.
     state: Arc<Mutex<Option<RunningNode>>>,
     transport_counters: Arc<Counters>,
+    replica_keys: Arc<vsrlog_transport::ReplicaKeys>,
     _monitor: TaskGroup,
 }
 
@@ -114,6 +115,7 @@ impl Node {
             failure_log,
         ));
         let transport_counters = transport.get_counters();
+        let replica_keys = Arc::clone(transport.get_replica_keys());
         let running_node = RunningNode {
             transport,
             event_loops,
@@ -150,6 +152,7 @@ impl Node {
             threads,
             state,
             transport_counters,
+            replica_keys,
             _monitor: monitor,
         })
     }
@@ -205,6 +208,11 @@ impl Node {
     }
 
     /// Stops the replicas as dropping each would, and does not wait.
+    /// Refuses `keys` in every group.
+    pub(crate) fn revoke_keys(&self, keys: &vsrlog_format::access::RevokedKeys) {
+        self.replica_keys.revocations.insert_keys(None, keys.iter_revocations());
+    }
+
     pub(crate) fn request_stop(&self) {
         self.lifecycle.request_stop();
     }

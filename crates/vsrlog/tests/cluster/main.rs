@@ -36,6 +36,7 @@ mod required_log;
 mod restarts;
 mod restored_executable;
 mod retained_log;
+mod revocation;
 mod roles;
 mod snapshot_failures;
 mod stages;

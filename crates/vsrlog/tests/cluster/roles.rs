@@ -14,7 +14,7 @@ use vsrlog_format::message::{Payload, Register};
 use crate::entry_points::PinnedClient;
 
 /// Returns a copy of `config` whose clients present a new certificate of `identity`.
-fn issue_config(config: &Config, identity: &Identity) -> Config {
+pub(crate) fn issue_config(config: &Config, identity: &Identity) -> Config {
     let authority =
         CertificateAuthority::load(&config.authority_certificate, &config.authority_key).unwrap();
     let mut config = config.clone();

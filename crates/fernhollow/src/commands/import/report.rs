@@ -46,7 +46,7 @@ impl ResultFile {
         let file =
             File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
         let mut writer = BufWriter::new(file);
-        let result = writer.write_all(&Format::Csv.encode_header(COLUMNS));
+        let result = writer.write_all(&Format::Csv(Default::default()).encode_header(COLUMNS));
         Ok(Self { path: path.to_owned(), writer, result, row_count: 0 })
     }
 
@@ -59,7 +59,7 @@ impl ResultFile {
             transfer_id.map_or(Cell::Missing, Cell::Id),
         ];
         let mut text = Vec::new();
-        Format::Csv.append_line(COLUMNS, &cells, &mut text);
+        Format::Csv(Default::default()).append_line(COLUMNS, &cells, &mut text);
         if self.result.is_ok() {
             self.result = self.writer.write_all(&text);
         }

@@ -34,6 +34,7 @@ pub(in crate::ledger) enum ChunkKind {
     SparseIndex = 8,
     Journal = 9,
     PastTotals = 10,
+    /// The suffix of the key separates the times from the two lists of the audit log.
     WriteTimes = 11,
     WideOpenIndex = 12,
     WideDenseIndex = 13,

@@ -55,6 +55,7 @@ impl Ledger {
             .find_map(|(position, upload)| Some((position, upload.find_job_number()?)))
             .expect("a job is running");
         let mut upload = self.jobs.uploads.remove(position).expect("the position was found");
+        self.audit_log.record_transfers(context, upload.header.caller_number);
         let mut rows = upload.take_page();
         let (page, row_count) = (rows[0].index / PAGE_ROW_COUNT, rows.len());
         let mut results = self.jobs.jobs[number].decode_page(page);

@@ -93,6 +93,9 @@ struct UploadHeader {
     /// The permission of the commit's caller.
     may_override_limits: u16,
     is_adoption: u16,
+    /// The caller of the commit, for the audit log.
+    caller_number: u32,
+    reserved: [u32; 3],
 }
 
 #[derive(Clone)]

@@ -30,7 +30,8 @@ impl Ledger {
             JobWrite::Stage(upload_id, part) => self.jobs.stage_part(context, *upload_id, part),
             JobWrite::Commit(commit) => {
                 let has_marker = self.find_account_rows([commit.name_id].into_iter())[0].is_some();
-                self.jobs.commit_upload(context, commit, has_marker)
+                let caller_number = self.audit_log.register_caller(context);
+                self.jobs.commit_upload(context, commit, has_marker, caller_number)
             }
             JobWrite::Cancel(id) => {
                 self.jobs.cancel_upload(*id);
@@ -108,6 +109,7 @@ impl JobTable {
         context: &ApplyContext,
         commit: &JobCommit,
         has_marker: bool,
+        caller_number: u32,
     ) -> Result<(), Refusal> {
         let status = self.find_job(commit.name_id).map(|job| job.status).unwrap_or_default();
         let has_other_rows = status.row_count != commit.row_count;
@@ -142,6 +144,7 @@ impl JobTable {
                 job_ordinal: number as u32 + 1,
                 may_override_limits: Permissions::from_context(context).may_override_limits.into(),
                 is_adoption: commit.is_adoption as u16,
+                caller_number,
                 ..header
             };
         }

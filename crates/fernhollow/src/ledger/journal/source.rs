@@ -42,7 +42,7 @@ impl ChunkSource {
         chunks.map(|(key, size)| StoredChunk::Ordinary { key, size }).collect()
     }
 
-    pub(super) fn iter_history_chunks(
+    pub(in crate::ledger) fn iter_history_chunks(
         &self,
         keys: RangeInclusive<u128>,
     ) -> impl Iterator<Item = Result<StoredChunk, CheckpointError>> {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use vsrlog::{CheckpointError, CheckpointWriter};
 
 use super::ChunkSource;
-use crate::ledger::checkpoint::{ChunkKind, Layout, build_format_error};
+use crate::ledger::checkpoint::{ChunkKind, Layout, build_format_error, split_op_key};
 
 /// The maximum number of writes in a chunk, and in the checkpoint's value.
 const MAX_WRITE_COUNT: usize = 4_096;
@@ -70,7 +70,10 @@ impl WriteTimes {
     /// Reads the chunk that has the first write after `op`. The list is empty if there is no such chunk.
     pub(super) fn read_chunk(source: &ChunkSource, op: u64) -> Result<Self, CheckpointError> {
         let keys = ChunkKind::WriteTimes.get_keys_from_op(op.saturating_add(1));
-        let Some(chunk) = source.iter_history_chunks(keys).next().transpose()? else {
+        // The chunks of the audit log have the other suffixes.
+        let mut chunks = (source.iter_history_chunks(keys))
+            .filter(|chunk| !matches!(chunk, Ok(chunk) if split_op_key(chunk.get_key()).1 != 0));
+        let Some(chunk) = chunks.next().transpose()? else {
             return Ok(Self::default());
         };
         let bytes = source.read_chunks(&[chunk])?.swap_remove(0);

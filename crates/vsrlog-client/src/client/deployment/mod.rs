@@ -216,6 +216,7 @@ impl DeploymentClient {
     }
 
     /// Returns a client of the catalog's own group, for its statuses. It needs one running replica, and no quorum.
+    /// A key that it [revokes](Client::revoke_key) is revoked in every group.
     pub async fn get_catalog_client(&self) -> Result<Client, ClientError> {
         Ok(self.session.get_client().await?.get_client().clone())
     }

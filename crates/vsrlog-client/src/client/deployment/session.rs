@@ -111,6 +111,18 @@ impl CatalogSession {
         }
     }
 
+    /// Returns the revoked keys of the deployment, or none if there are `known_count`.
+    pub async fn read_revoked_keys(
+        &self,
+        known_count: usize,
+    ) -> Result<vsrlog_format::access::RevokedKeys, ClientError> {
+        let client = self.get_client().await?;
+        self.check_result(
+            client.get_client(),
+            client.get_client().read_revoked_keys(known_count).await,
+        )
+    }
+
     pub(super) async fn look_up_name(&self, name: &str) -> Result<GroupLookup, ClientError> {
         check_group_name(name).map_err(CatalogError::from)?;
         match self.read_answer(&Query::FindName(name.to_owned())).await? {

@@ -25,8 +25,8 @@ use vsrlog_format::entry::{
 use vsrlog_format::memory::LimitPolicy;
 use vsrlog_format::message::{
     BundleReader, Forwarded, ForwardedHold, ForwardedRegistration, ForwardedRejection,
-    ForwardedRequest, ForwardingFence, Payload, RecoveryState, Submission, ValidationQuery,
-    ValidationResult,
+    ForwardedRequest, ForwardingFence, Payload, RecoveryState, RejectionReason, Submission,
+    ValidationQuery, ValidationResult,
 };
 use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_format::session::SessionSummary;
@@ -73,7 +73,7 @@ impl QueueItem {
         Some(match submission {
             Submission::Request(request, _) => request.session,
             Submission::Close(close) => close.session,
-            Submission::Register(register) => register.previous_session,
+            Submission::Register(register, _) => register.previous_session,
         })
     }
 
@@ -166,6 +166,7 @@ enum SessionRequest {
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct Admission {
+    pub(in crate::replica) command_records: super::command_records::CommandRecords,
     session_request: SessionRequest,
     sessions: Option<Sessions>,
     /// Each item has its entry point.
@@ -293,9 +294,9 @@ impl Admission {
     ) {
         match payload {
             Payload::ForwardedRequest(fields, body) => {
-                let ForwardedRequest { token, identity, .. } = fields;
+                let ForwardedRequest { token, identity, key_tag, .. } = fields;
                 let submission = Submission::Request(fields.to_request(), body);
-                let item = Forwarded { token, identity, submission };
+                let item = Forwarded { token, identity, key_tag, submission };
                 self.queue_forwarded(now, max_bytes, entry_point, item);
             }
             Payload::Submissions(_, body) => {
@@ -570,6 +571,7 @@ impl Admission {
             && sessions.idle_ids.is_empty()
             && due_tick.is_none()
             && due_timer_entry.is_none()
+            && self.command_records.is_empty()
             && !is_checkpoint_due
             && next_membership.is_none()
             && !*is_epoch_confirmed
@@ -593,6 +595,8 @@ impl Admission {
         if std::mem::take(&mut round.is_checkpoint_due) {
             self.checkpoint_schedule.record_checkpoint(op);
             Some(EntryContent::new(EntryKind::Checkpoint, Body::new(Vec::new())))
+        } else if self.next_membership.is_some() && !self.command_records.is_empty() {
+            self.command_records.pop_entry()
         } else if let Some(membership) = self.next_membership.take() {
             Some(EntryContent::new(EntryKind::Reconfigure, Body::new(membership.encode())))
         } else if std::mem::take(&mut self.is_epoch_confirmed) {
@@ -686,6 +690,8 @@ impl Admission {
                 Some(sessions.create_tick(elapsed_time, context.get_now(), op))
             } else if let Some(entry) = round.due_timer_entry.take() {
                 Some(timer_schedule.create_entry(entry, op, context.get_now()))
+            } else if let Some(content) = self.command_records.pop_entry() {
+                Some(content)
             } else if let Some((entry_point, item)) = queue.pop_front() {
                 let selector = state.get_apply_feed().get_request_selector();
                 let verdict = if held.is_prefetching(&item) {
@@ -804,6 +810,10 @@ impl Admission {
         self.pipeline.push_range(last_op, bytes);
     }
 
+    pub(in crate::replica) fn count_sessions(&self) -> Option<usize> {
+        self.sessions.as_ref().map(Sessions::count_sessions)
+    }
+
     pub(in crate::replica) fn is_reconfiguring(&self) -> bool {
         self.is_reconfiguring
     }
@@ -835,7 +845,7 @@ fn evaluate_item(
     (item, verdict): (QueueItem, Verdict),
     op: OpNumber,
 ) -> Result<(Option<EntryContent>, Option<Payload>), ForwardedRejection> {
-    let Forwarded { token, identity, submission } = match item {
+    let Forwarded { token, identity, key_tag, submission } = match item {
         QueueItem::Submission(forwarded, _) => forwarded,
         QueueItem::Fence { token } => {
             return Ok((
@@ -845,8 +855,10 @@ fn evaluate_item(
         }
     };
     let result = match submission {
-        Submission::Register(register) => sessions
-            .evaluate_registration(context, actions, state, identity, register, op)
+        // The entry point closes the connection once it has applied the revocation too.
+        _ if state.revoked_keys.contains(&(identity, key_tag)) => Err(RejectionReason::Lost),
+        Submission::Register(register, name) => sessions
+            .evaluate_registration(context, actions, state, (identity, name), register, op)
             .map(|(content, session)| {
                 let registered = sessions.create_registered(context, register, session);
                 let response = ForwardedRegistration { token, registered };

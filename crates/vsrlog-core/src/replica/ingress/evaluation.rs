@@ -1,6 +1,7 @@
 //! Decides what one submission becomes: an entry, a response, or nothing because the log has it already.
 
 use vsrlog_executor::state_machine::is_deletion;
+use vsrlog_format::access::CallerName;
 use vsrlog_format::entry::{Body, EntryContent, EntryKind};
 use vsrlog_format::message::{Register, Registered, RejectionReason, Request};
 use vsrlog_format::session::{Registration, SessionSummary};
@@ -42,7 +43,7 @@ impl Sessions {
         context: &StepContext,
         actions: &mut Actions,
         state: &StateManager,
-        identity: ClientIdentity,
+        (identity, name): (ClientIdentity, CallerName),
         register: Register,
         op: OpNumber,
     ) -> Result<(Option<EntryContent>, SessionId), RejectionReason> {
@@ -71,7 +72,7 @@ impl Sessions {
             return Ok((None, id));
         }
         session.last_op = op;
-        let body = Body::new(registration.as_bytes().to_vec());
+        let body = Body::new([registration.as_bytes(), name.as_str().as_bytes()].concat());
         let content = EntryContent::new(EntryKind::Register, body);
         Ok((Some(EntryContent { session: ended_id, ..content }), id))
     }

@@ -4,6 +4,7 @@
 //! committed op, and the last entries commit only with the `ViewStart`. If those are ordinary requests, their headers
 //! supply the difference, and the first new request does not wait for that commit. See `journal/failover.md`.
 
+use vsrlog_format::access::Revocation;
 use vsrlog_format::entry::{Entry, EntryKind};
 use vsrlog_format::types::OpNumber;
 
@@ -14,7 +15,7 @@ use crate::replica::ingress::admission::RequestRules;
 const MAX_RANGE_COUNT: usize = 4;
 
 /// Returns this primary's entries after `applied_op`. Returns `None` if admission must wait until they are applied, because
-/// one is not in memory, or may change the set of sessions, the version, the format or the need for a checkpoint.
+/// one is not in memory, or may change the sessions, the revoked keys, the version, the format or the need for a checkpoint.
 pub(super) fn find_inherited_entries(
     context: &StepContext,
     rules: RequestRules,
@@ -27,7 +28,10 @@ pub(super) fn find_inherited_entries(
     let max_bytes = context.config.max_range_bytes.saturating_mul(MAX_RANGE_COUNT);
     let entries = context.consensus.get_log().find_cached(applied_op + 1, max_bytes)?;
     let is_ordinary = |entry: &Entry| match entry.get_header().kind {
-        EntryKind::Request => !(rules.frees_space)(entry.get_body()),
+        EntryKind::Request => {
+            !(rules.frees_space)(entry.get_body())
+                && Revocation::decode_request(entry.get_body()).is_none()
+        }
         EntryKind::ViewStart => entry.get_header().op == view_start_op,
         EntryKind::RefusedRequest | EntryKind::TimeStep | EntryKind::TimeMark => true,
         EntryKind::Digest => true,

@@ -1,6 +1,7 @@
 pub(super) mod admission;
 mod awaited_data;
 mod bulk_window;
+mod command_records;
 mod credit;
 pub(super) mod drain_window;
 pub(super) mod entry_point;

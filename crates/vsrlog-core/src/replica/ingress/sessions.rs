@@ -194,6 +194,10 @@ impl Sessions {
         self.by_id.len().saturating_sub(protected_count)
     }
 
+    pub(super) fn count_sessions(&self) -> usize {
+        self.by_id.len()
+    }
+
     pub(super) fn find_id(&self, registration: &Registration) -> Option<SessionId> {
         self.by_registration.get(registration).copied()
     }

@@ -15,7 +15,9 @@ use vsrlog_format::message::{CheckOp, LostHistory, RecoveryState, StaleRead};
 use vsrlog_format::message::{LogTrimmed, Payload, ReadReply, RejectionReason, RequestEntries};
 use vsrlog_format::op_gaps::{OpGap, OpGaps};
 use vsrlog_format::timeline::TimelineId;
-use vsrlog_format::types::{ConnectionId, Instant, OpNumber, SessionId};
+use vsrlog_format::types::{
+    ClientAddress, ClientIdentity, ConnectionId, Instant, OpNumber, SessionId,
+};
 
 use crate::replica::action::Actions;
 use crate::replica::consensus::state::log::Reader;
@@ -32,6 +34,7 @@ const UNREACHABLE_OP: OpNumber = OpNumber(u64::MAX);
 #[derive(Clone, Debug)]
 struct Poll {
     connection: ConnectionId,
+    caller: ClientIdentity,
     read_id: u64,
     /// A stored op, or [`UNREACHABLE_OP`].
     op: OpNumber,
@@ -93,7 +96,7 @@ impl Queries {
         context: &StepContext,
         actions: &mut Actions,
         state: &StateManager,
-        connection: ConnectionId,
+        client @ ClientAddress { connection, .. }: ClientAddress,
         StaleRead { read_id, min_op }: StaleRead,
         query: &Body,
     ) {
@@ -107,7 +110,7 @@ impl Queries {
         let op =
             min_op.max(context.consensus.get_commit()).max(last_gap.unwrap_or_default().next_op);
         if let Some(poll) =
-            self.admit_poll(context, actions, connection, read_id, op, query.get_bytes().clone())
+            self.admit_poll(context, actions, client, read_id, op, query.get_bytes().clone())
         {
             self.local_reads.stale_reads.push_poll(poll);
         }
@@ -118,12 +121,11 @@ impl Queries {
         context: &StepContext,
         actions: &mut Actions,
         state: &StateManager,
-        connection: ConnectionId,
+        client @ ClientAddress { connection, .. }: ClientAddress,
         RequestEntries { read_id, first_op }: RequestEntries,
     ) {
         if let Some(op) = self.check_op(context, actions, state, connection, read_id, first_op)
-            && let Some(poll) =
-                self.admit_poll(context, actions, connection, read_id, op, Bytes::new())
+            && let Some(poll) = self.admit_poll(context, actions, client, read_id, op, Bytes::new())
         {
             self.local_reads.entry_requests.push_poll(poll);
         }
@@ -134,13 +136,13 @@ impl Queries {
         context: &StepContext,
         actions: &mut Actions,
         state: &StateManager,
-        connection: ConnectionId,
+        client @ ClientAddress { connection, .. }: ClientAddress,
         CheckOp { read_id, op }: CheckOp,
     ) {
         match self.check_op(context, actions, state, connection, read_id, op) {
             Some(UNREACHABLE_OP) => {
                 let request = RequestEntries { read_id, first_op: UNREACHABLE_OP };
-                self.handle_request_entries(context, actions, state, connection, request);
+                self.handle_request_entries(context, actions, state, client, request);
             }
             Some(_) => {
                 let reply =
@@ -196,7 +198,7 @@ impl Queries {
             if !state.get_results().is_replaying() {
                 self.execute_stale_reads(&context.to_read_only(), actions, state);
             }
-            let (last_op, _) = state.get_apply_feed().get_identified_op(&context.to_read_only());
+            let (last_op, _) = state.get_apply_feed().get_identified_op();
             self.send_cached_entries(&context.to_read_only(), actions, state, last_op);
             self.start_subscriber_read(context, actions, state);
         } else if state.get_required_log().has_preserved_log() {
@@ -279,7 +281,7 @@ impl Queries {
         &mut self,
         context: &StepContext,
         actions: &mut Actions,
-        connection: ConnectionId,
+        client @ ClientAddress { connection, .. }: ClientAddress,
         read_id: u64,
         op: OpNumber,
         query: Bytes,
@@ -292,7 +294,14 @@ impl Queries {
             context.config.max_queue_bytes,
         ) {
             let expiry_time = context.get_now() + POLL_TIMEOUT;
-            return Some(Poll { connection, read_id, op, query, expiry_time });
+            return Some(Poll {
+                connection,
+                caller: client.identity,
+                read_id,
+                op,
+                query,
+                expiry_time,
+            });
         } else {
             RejectionReason::ReadUnavailable
         };
@@ -307,8 +316,15 @@ impl Queries {
         state: &StateManager,
     ) {
         let polls = self.local_reads.stale_reads.take_ready(state.get_apply_feed().get_sent_op());
-        for Poll { connection, read_id, query, .. } in polls {
-            self.execute_read(context, actions, state, connection, read_id, query);
+        for Poll { connection, caller: identity, read_id, query, .. } in polls {
+            self.execute_read(
+                context,
+                actions,
+                state,
+                ClientAddress { connection, identity },
+                read_id,
+                query,
+            );
         }
     }
 
@@ -389,10 +405,21 @@ impl Queries {
         poll: &Poll,
         entries: EntryRange,
     ) {
+        if !state.get_apply_feed().may_read_log(poll.caller) {
+            self.read_budget.release_read(Some(poll.connection), 0);
+            let reason = RejectionReason::NotGranted;
+            return context.send_rejection(
+                actions,
+                poll.connection,
+                reason,
+                SessionId(0),
+                poll.read_id,
+            );
+        }
         let commit = context.consensus.get_commit();
         assert!(entries.get_last_op() <= commit);
-        let (op, timeline) = state.get_apply_feed().get_identified_op(context);
-        // Only the entries that an import needs are served before the start of their view is applied.
+        let (op, timeline) = state.get_apply_feed().get_identified_op();
+        // Only the entries that an import needs are served before they are applied.
         let (op, timeline, entries) = match entries.slice_ops(poll.op, op) {
             Some(entries) => (op, timeline, entries),
             None => (commit, TimelineId::NONE, entries),
@@ -471,8 +498,8 @@ mod tests {
     fn connections_take_turns_at_the_disk() {
         let (mut queue, mut previous) = (PollQueue::default(), ConnectionId(0));
         for (read_id, connection) in (0..).zip([2, 2, 2, 2, 1, 3, 3].map(ConnectionId)) {
-            let (op, query, expiry_time) = Default::default();
-            queue.push_poll(Poll { connection, read_id, op, query, expiry_time });
+            let (caller, op, query, expiry_time) = Default::default();
+            queue.push_poll(Poll { connection, caller, read_id, op, query, expiry_time });
         }
         let read_ids = std::iter::from_fn(|| {
             let poll = queue.polls.remove(queue.find_next_turn(previous)?)?;

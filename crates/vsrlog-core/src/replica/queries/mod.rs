@@ -7,7 +7,7 @@ mod reads;
 use bytes::Bytes;
 use vsrlog_executor::executor::ExecutorCommand;
 use vsrlog_format::message::{Payload, RejectionReason};
-use vsrlog_format::types::{ConnectionId, ReplicaId, SessionId};
+use vsrlog_format::types::{ClientAddress, ConnectionId, ReplicaId, SessionId};
 
 use crate::replica::action::{Action, Actions};
 use crate::replica::context::StepContext;
@@ -63,21 +63,21 @@ impl Queries {
         context: &StepContext,
         actions: &mut Actions,
         state: &StateManager,
-        connection: ConnectionId,
+        client: ClientAddress,
         payload: Payload,
     ) {
         match payload {
             Payload::Read(read, query) => {
-                self.handle_read(context, actions, state, connection, read, &query)
+                self.handle_read(context, actions, state, client, read, &query)
             }
             Payload::StaleRead(read, query) => {
-                self.handle_stale_read(context, actions, state, connection, read, &query)
+                self.handle_stale_read(context, actions, state, client, read, &query)
             }
             Payload::CheckOp(request) => {
-                self.handle_check_op(context, actions, state, connection, request)
+                self.handle_check_op(context, actions, state, client, request)
             }
             Payload::RequestEntries(request) => {
-                self.handle_request_entries(context, actions, state, connection, request)
+                self.handle_request_entries(context, actions, state, client, request)
             }
             _ => {}
         }
@@ -89,12 +89,12 @@ impl Queries {
         context: &StepContext,
         actions: &mut Actions,
         state: &StateManager,
-        connection: ConnectionId,
+        ClientAddress { connection, identity: caller }: ClientAddress,
         read_id: u64,
         query: Bytes,
     ) {
         if state.get_results().can_serve_requests() {
-            let command = ExecutorCommand::Read { connection, read_id, query };
+            let command = ExecutorCommand::Read { connection, caller, read_id, query };
             actions.push_back(Action::Execute(command));
         } else {
             self.read_budget.release_read(Some(connection), query.len());

@@ -19,7 +19,9 @@ use vsrlog_format::entry::Body;
 use vsrlog_format::message::{Payload, Read, ReadIndex, RejectionReason, RequestReadIndex};
 use vsrlog_format::message::{RecoveryState, ViewConfirmation};
 use vsrlog_format::quorum::MAX_REPLICA_COUNT;
-use vsrlog_format::types::{ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, SessionId};
+use vsrlog_format::types::{
+    ClientAddress, ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, SessionId,
+};
 
 use crate::replica::action::Actions;
 use crate::replica::consensus::boots::Boots;
@@ -35,7 +37,7 @@ const MAX_OPEN_ROUND_COUNT: usize = 8;
 
 #[derive(Clone, Debug)]
 enum PendingRead {
-    Client { connection: ConnectionId, read_id: u64, query: Bytes },
+    Client { client: ClientAddress, read_id: u64, query: Bytes },
     Backup { replica: ReplicaId, request: RequestReadIndex },
 }
 
@@ -116,7 +118,11 @@ impl Reads {
             .collect();
         for read in reads {
             match read {
-                PendingRead::Client { connection, read_id, query } => {
+                PendingRead::Client {
+                    client: ClientAddress { connection, .. },
+                    read_id,
+                    query,
+                } => {
                     budget.release_read(Some(connection), query.len());
                     context.send_rejection(
                         actions,
@@ -258,7 +264,7 @@ impl Queries {
         context: &StepContext,
         actions: &mut Actions,
         state: &StateManager,
-        connection: ConnectionId,
+        client @ ClientAddress { connection, .. }: ClientAddress,
         Read { read_id }: Read,
         query: &Body,
     ) {
@@ -274,7 +280,7 @@ impl Queries {
         } else if !state.get_results().is_replaying()
             && context.reserve_read(&mut self.read_budget, Some(connection), query.len())
         {
-            self.reads.waiting.push(PendingRead::Client { connection, read_id, query });
+            self.reads.waiting.push(PendingRead::Client { client, read_id, query });
         } else {
             context.send_rejection(
                 actions,
@@ -332,8 +338,8 @@ impl Queries {
         op: OpNumber,
     ) {
         match read {
-            PendingRead::Client { connection, read_id, query } => {
-                self.execute_read(context, actions, state, connection, read_id, query)
+            PendingRead::Client { client, read_id, query } => {
+                self.execute_read(context, actions, state, client, read_id, query)
             }
             PendingRead::Backup { replica, request } => {
                 self.read_budget.release_read(None, 0);

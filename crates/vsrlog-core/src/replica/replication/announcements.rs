@@ -122,8 +122,12 @@ impl BodyDistribution {
             && self.client_copies.find_pause(context, false).is_none()
         {
             self.announcements.own_body_deadline = now + context.peers.get_resend_interval();
-            let fields =
-                ForwardedRequest::new(0, client.identity, request, list_recipients(context));
+            let fields = ForwardedRequest::new(
+                0,
+                (client.identity, Default::default()),
+                request,
+                list_recipients(context),
+            );
             let payload =
                 Payload::ForwardedAnnouncement(fields, Body::new(body_checksum.0.to_vec()));
             context.send_to_replica(actions, primary, payload);

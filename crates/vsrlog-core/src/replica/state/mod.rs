@@ -40,6 +40,11 @@ use crate::replica::state::state_transfer::StateTransfer;
 
 #[derive(Clone, Debug)]
 pub(super) struct StateManager {
+    /// The keys whose submissions a primary refuses.
+    pub(in crate::replica) revoked_keys: std::collections::BTreeSet<(
+        vsrlog_format::types::ClientIdentity,
+        vsrlog_format::access::KeyTag,
+    )>,
     apply_feed: ApplyFeed,
     checkpoints: Checkpoints,
     results: Results,
@@ -64,6 +69,7 @@ impl StateManager {
     pub(super) fn new(options: &ReplicaOptions, stored: &StoredState) -> Self {
         Self {
             apply_feed: ApplyFeed::default(),
+            revoked_keys: Default::default(),
             checkpoints: Checkpoints::default(),
             results: Results::new(stored, &options.config),
             state_transfer: StateTransfer::default(),

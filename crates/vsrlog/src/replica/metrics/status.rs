@@ -56,6 +56,7 @@ pub(super) fn encode_status(
     let history = status.history.clone().unwrap_or_default();
     let disk = status.disk.unwrap_or_default();
     let memory = status.memory.unwrap_or_default();
+    let (session_count, max_session_count) = status.sessions.unwrap_or_default();
     #[rustfmt::skip]
     let gauges: [(_, _, u64); _] = [
         ("ready", "Whether it is ready", status.is_ready().into()),
@@ -86,6 +87,8 @@ pub(super) fn encode_status(
         ("disk_remaining_bytes", "What can be added to the disk before it refuses requests", disk.remaining_bytes),
         ("state_memory_bytes", "The memory of its state machine's state", memory.state_bytes),
         ("state_memory_limit_bytes", "The size at which that state stops growing, or 0", memory.max_state_bytes),
+        ("sessions", "The sessions of clients if it is the primary, or 0", session_count as u64),
+        ("sessions_limit", "The most sessions if it is the primary, or 0", max_session_count as u64),
         ("history_bytes", "The size of the history", history.total_bytes),
         ("history_local_bytes", "The part of the history that is on its disk", history.local_bytes),
         ("history_missing_bytes", "The part of the history that it has yet to copy", history.missing_bytes),
