@@ -3,7 +3,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 /// The bits that fit in a word beside those of an incomplete byte.
 const MAX_APPEND_WIDTH: u32 = 56;
@@ -16,15 +16,6 @@ pub(in crate::ledger) struct Layout<const N: usize> {
     /// In bits.
     widths: [u8; N],
     row_count: u32,
-}
-
-/// A column of [`Layout::pack_column_page`].
-#[derive(Clone, Copy)]
-pub(in crate::ledger) struct PageColumn<'a> {
-    /// One for each row, or only one if all are equal.
-    pub(in crate::ledger) values: &'a [u64],
-    /// It is added to each value, modulo 2^64, and must not change their order.
-    pub(in crate::ledger) offset: u64,
 }
 
 /// The extreme values of each column.
@@ -73,42 +64,32 @@ impl<const N: usize> Layout<N> {
         ranges.to_layout(row_count)
     }
 
-    /// Returns the layout of as many of `row_count` rows as fit in `capacity` bytes, but at least one. `add_rows` adds
-    /// the rows at some indexes to the ranges, and returns the bytes that they need beside their columns.
+    /// Returns the layout of as many of `row_count` rows as fit in `capacity` bytes, but at least one.
+    /// `get_row` returns a row, and the bytes that it needs beside its columns.
     #[inline(always)]
-    fn fit_page(
+    pub(in crate::ledger) fn fit_page(
         row_count: usize,
         capacity: usize,
-        add_rows: impl Fn(&mut ColumnRanges<N>, Range<usize>) -> usize,
+        get_row: impl Fn(usize) -> ([u64; N], usize),
     ) -> Self {
-        let (mut ranges, mut layout, mut extra_size) = (ColumnRanges::new(), Self::new_zeroed(), 0);
-        // The first rows predict how many fit. Smaller steps correct that, and each attempt costs as much as many rows.
-        for (step, max_attempt_count) in [(32, 1), (0, 1), (32, usize::MAX), (8, 3), (2, 3), (1, 1)]
-        {
-            for _ in 0..max_attempt_count {
-                let count = layout.count_rows();
-                let end = match step {
-                    0 => (count * capacity
-                        / (layout.locate_rows(0..count).end + extra_size).max(1))
-                    .min(row_count),
-                    _ => count + step,
-                };
-                let is_too_large = |layout: &Self, extra_size| {
-                    layout.locate_rows(0..end).end + extra_size > capacity && end > 1
-                };
-                if end <= count || end > row_count || is_too_large(&layout, extra_size) {
+        let (mut range, mut count, mut extra_size) = (ColumnRanges::new(), 0, 0);
+        // The size takes longer to compute than a row takes to add.
+        for step in [32, 4, 1] {
+            while count + step <= row_count {
+                let (mut wider_range, mut new_extra_size) = (range, extra_size);
+                for index in count..count + step {
+                    let (row, size) = get_row(index);
+                    wider_range.add_row(row);
+                    new_extra_size += size;
+                }
+                let row_size = wider_range.to_layout(0).locate_rows(0..count + step).end;
+                if row_size + new_extra_size > capacity && count + step > 1 {
                     break;
                 }
-                let mut wider_ranges = ranges;
-                let new_extra_size = extra_size + add_rows(&mut wider_ranges, count..end);
-                let wider_layout = wider_ranges.to_layout(end);
-                if is_too_large(&wider_layout, new_extra_size) {
-                    break;
-                }
-                (ranges, layout, extra_size) = (wider_ranges, wider_layout, new_extra_size);
+                (range, count, extra_size) = (wider_range, count + step, new_extra_size);
             }
         }
-        layout
+        range.to_layout(count)
     }
 
     /// Appends the layout after its number of columns, so that a later format can have more of them.
@@ -151,94 +132,18 @@ impl<const N: usize> Layout<N> {
         layout
     }
 
-    /// Appends the header and as many of `rows` as fit in `capacity` bytes, but at least one, and returns their number.
+    /// Appends the header and the rows of the page that [`Layout::fit_page`] returns, and returns their number.
     #[inline(always)]
     pub(in crate::ledger) fn pack_page(
-        rows: &[[u64; N]],
+        row_count: usize,
         capacity: usize,
+        get_row: impl Fn(usize) -> ([u64; N], usize),
         bytes: &mut Vec<u8>,
     ) -> usize {
-        let layout = Self::fit_page(rows.len(), capacity, |ranges, indexes| {
-            rows[indexes].iter().for_each(|&row| ranges.add_row(row));
-            0
-        });
+        let layout = Self::fit_page(row_count, capacity, &get_row);
         layout.encode_page_header(bytes);
-        layout.encode_rows(rows[..layout.count_rows()].iter().copied(), bytes);
+        layout.encode_rows((0..layout.count_rows()).map(|index| get_row(index).0), bytes);
         layout.count_rows()
-    }
-
-    /// Does the same for rows that need `extra_sizes` bytes beside their `columns`. `words` is a buffer.
-    ///
-    /// Wide rows take half as long this way, because most steps are vector operations, and
-    /// a column with one value takes none.
-    pub(in crate::ledger) fn pack_column_page(
-        columns: [PageColumn<'_>; N],
-        extra_sizes: &[u8],
-        capacity: usize,
-        words: &mut Vec<u64>,
-        bytes: &mut Vec<u8>,
-    ) -> usize {
-        let layout = Self::fit_page(extra_sizes.len(), capacity, |ranges, indexes| {
-            for (index, column) in columns.iter().enumerate() {
-                let values = column.values.get(indexes.clone()).unwrap_or(column.values);
-                let (minimum, maximum) = (&mut ranges.minimums[index], &mut ranges.maximums[index]);
-                (*minimum, *maximum) = (values.iter())
-                    .fold((*minimum, *maximum), |(minimum, maximum), &value| {
-                        (minimum.min(value), maximum.max(value))
-                    });
-            }
-            extra_sizes[indexes].iter().copied().map(usize::from).sum()
-        });
-        let mut minimums = layout.minimums;
-        for (minimum, column) in minimums.iter_mut().zip(columns) {
-            *minimum = minimum.wrapping_add(column.offset);
-        }
-        Self { minimums, ..layout }.encode_page_header(bytes);
-        layout.encode_columns(columns, words, bytes);
-        layout.count_rows()
-    }
-
-    /// Appends the rows that the layout was fitted to. `words` receives the first 64 bits of all rows, then the next 64, and so on.
-    fn encode_columns(
-        &self,
-        columns: [PageColumn<'_>; N],
-        words: &mut Vec<u64>,
-        bytes: &mut Vec<u8>,
-    ) {
-        let (row_count, row_width) = (self.count_rows(), self.get_row_width());
-        words.clear();
-        words.resize(row_width.div_ceil(64) * row_count, 0);
-        let mut bit_offset = 0;
-        for ((column, minimum), width) in
-            columns.iter().zip(self.minimums).zip(self.widths).filter(|&(_, width)| width > 0)
-        {
-            let (values, shift) = (&column.values[..row_count], bit_offset % 64);
-            let (low_words, high_words) =
-                words[bit_offset / 64 * row_count..].split_at_mut(row_count);
-            low_words
-                .iter_mut()
-                .zip(values)
-                .for_each(|(word, value)| *word |= value.wrapping_sub(minimum) << shift);
-            if shift + usize::from(width) > 64 {
-                high_words
-                    .iter_mut()
-                    .zip(values)
-                    .for_each(|(word, value)| *word = value.wrapping_sub(minimum) >> (64 - shift));
-            }
-            bit_offset += usize::from(width);
-        }
-
-        let (start, size) = (bytes.len(), self.locate_rows(0..row_count).end);
-        bytes.resize(start + size + 16, 0);
-        let output = &mut bytes[start..];
-        match row_width.div_ceil(64) {
-            0 => {}
-            // A constant unrolls the loop over the words of a row.
-            3 => join_words(words, 3, row_width, output),
-            4 => join_words(words, 4, row_width, output),
-            word_count => join_words(words, word_count, row_width, output),
-        }
-        bytes.truncate(start + size);
     }
 
     /// Removes what [`Layout::pack_rows`] appended from the start of `bytes`, and returns the rows.
@@ -410,24 +315,6 @@ impl<const N: usize> Layout<N> {
     }
 }
 
-/// Fills `output` with rows of `row_width` bits, from the `words` of [`Layout::encode_columns`]. It needs 16 spare bytes.
-#[inline(always)]
-fn join_words(words: &[u64], word_count: usize, row_width: usize, output: &mut [u8]) {
-    let row_count = words.len() / word_count;
-    for row_index in 0..row_count {
-        let (offset, shift) = (row_index * row_width / 8, row_index * row_width % 8);
-        // Each row also stores zeros after its end, which the next row overwrites.
-        let (row_words, last_byte) = output[offset..=offset + 8 * word_count].as_chunks_mut::<8>();
-        let mut pending_bits = u64::from(row_words[0][0]);
-        for (index, row_word) in row_words.iter_mut().enumerate().take(word_count) {
-            let word = words[index * row_count + row_index];
-            *row_word = (pending_bits | word << shift).to_le_bytes();
-            pending_bits = word >> 1 >> (63 - shift);
-        }
-        last_byte[0] = pending_bits as u8;
-    }
-}
-
 /// Reads up to 16 bytes as a little-endian integer.
 #[inline]
 fn read_word(bytes: &[u8]) -> u128 {
@@ -462,35 +349,12 @@ mod tests {
         }
 
         #[test]
-        fn page_of_columns_equals_that_of_rows(
-            rows in vec(any::<[u64; 4]>(), 1..300),
-            shifts in [0..=70_u32, 0..=70, 0..=70, 0..=70],
-            capacity in 1..3_000_usize,
-        ) {
-            let values: [Vec<u64>; 4] =
-                std::array::from_fn(|column| rows.iter().map(|row| !row[column].unbounded_shr(shifts[column])).collect());
-            let rows = Vec::from_iter((0..rows.len()).map(|index| values.each_ref().map(|values| values[index])));
-            let columns: [_; 4] = std::array::from_fn(|column| {
-                PageColumn { values: &values[column][..if shifts[column] > 66 { 1 } else { rows.len() }], offset: 0 }
-            });
-            let (mut expected, mut bytes) = (vec![7], vec![7]);
-            let expected_count = Layout::pack_page(&rows, capacity, &mut expected);
-
-            let count = Layout::pack_column_page(columns, &vec![0; rows.len()], capacity, &mut vec![9], &mut bytes);
-
-            prop_assert_eq!((count, bytes), (expected_count, expected));
-        }
-
-        #[test]
         fn page_is_full_and_is_read_by_a_format_with_more_columns(
             rows in vec((any::<[u64; 2]>(), 0..64_u32), 1..200),
             capacity in 16..1_000_usize,
         ) {
             let rows: Vec<_> = rows.iter().map(|(row, shift)| row.map(|value| value >> shift)).collect();
-            let layout = Layout::fit_page(rows.len(), capacity, |ranges, indexes| {
-                rows[indexes.clone()].iter().for_each(|&row| ranges.add_row(row));
-                indexes.len()
-            });
+            let layout = Layout::fit_page(rows.len(), capacity, |index| (rows[index], 1));
             let count = layout.count_rows();
             let get_size = |count: usize| {
                 Layout::fit_rows(rows[..count].iter().copied()).locate_rows(0..count).end + count

@@ -157,7 +157,8 @@ pub(super) fn encode_chunk(mut entries: &[Entry], bytes: &mut Vec<u8>) {
         directory.push(entries[0][0]);
         let (count, capacity) =
             (entries.len().min(MAX_PAGE_ENTRIES), PAGE_SIZE - EntryLayout::PAGE_HEADER_SIZE);
-        entries = &entries[EntryLayout::pack_page(&entries[..count], capacity, bytes)..];
+        entries =
+            &entries[EntryLayout::pack_page(count, capacity, |index| (entries[index], 0), bytes)..];
     }
     bytes.splice(..0, directory.as_bytes().iter().copied());
 }
