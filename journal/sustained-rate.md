@@ -1,0 +1,57 @@
+# What limits three replicas in memory
+
+## Problem
+
+Three replicas on 8 cores each sustained 5,300,000 transfers/s with a p99 of 14 s. The goals are 8,000,000 under 100 ms, with 400 ns and 60 written bytes
+for each transfer and replica. The first two seconds, before any checkpoint, had reached 7,700,000.
+
+## Where the time goes
+
+`peak` with 40 million accounts and the files in memory, under `perf`. Each row is one verified run on a dedicated 32-vCPU machine without AVX-512 or VAES.
+
+| Offered | Served | p50, p99 (ms) | CPU (ns) | Busy cores of the busiest replica | Bytes written | Note |
+|---|---|---|---|---|---|---|
+| 6,000,000 | 5,970,000 | 7.5, 124 | 1,030 to 1,040 | 6.3 | 78 to 81 | |
+| 8,000,000 | 6,000,000 | 1,061, 7,316 | 940 to 1,120 | 6.7 | 81 | Another machine, with steal time |
+| 8,000,000 | 4,270,000 | 8,749, 15,335 | 1,110 to 1,270 | 5.5 | 77 to 78 | The first run after the machine's start |
+
+| Thread, in the first row | ns | Largest parts |
+|---|---|---|
+| Checkpoint | 268 | The journal 57, postings by group 54, the account index and the totals about 65, the id index 19, copies 18, BLAKE3 13 |
+| Workers | 182 | Account lookups 92, decoding 22, the digest 13 |
+| Apply | 127 | Decisions 18, the search of ids 15, their insertion 13 |
+| Event loop, client threads and senders | 259 | The kernel 104, mostly for wake-ups; AES-GCM 23 |
+| Stages | 67 | Postings 41 |
+| Chunk and log writers | 78 | |
+
+**The limit is processor time, and no longer a serial stage.** At 1,030 ns, eight full cores allow 7,800,000 transfers/s. The event loop and the apply thread have
+cores of their own, which they fill to 68 and 78%, so the other six allow about 7,500,000. No function has a tenth of the time.
+
+The third row shows a trap of the measurement. The host maps a guest's page at its first use, which cost 190 ns for each transfer, most of it on the one thread that writes chunks.
+The rate alternated between 2,300,000 and 6,000,000 from one second to the next, probably because checkpoints were late. That build also lacked `d072bbf5`. Fill and free the machine's memory before a run.
+
+## Changes
+
+`peak_benchmark` printed the same digests before and after each. The figures are from `perf` on a busy machine with newer cores, both builds at the same time.
+
+| Change | Gain for each transfer |
+|---|---|
+| A page lists the starts of its ops, which the checkpoint's thread used to search for | 4.5 ns |
+| One pass counts both digits of the account index's radix sort | Below the noise |
+| A segment moves to the writing thread instead of being copied, and its blocks are not zero-filled first | 31 bytes less to copy and to fill; not timed |
+| **Packing the journal by columns,** with vector operations and without constant columns | 22 to 18 ns by itself, or 38 to 25 on a busy core. **In the ledger, 45 ns became 49,** because 11 streams of stores miss the cache. Its guess of a page's size also slowed the id index. Commit `936d9a66` has it. |
+
+In four pairs of runs, the whole checkpoint took 205 to 229 ns with the first two changes, and 200 to 247 without.
+
+## What was not built
+
+| Candidate | Why |
+|---|---|
+| Requests that name rows instead of account ids | It is the only way to 60 bytes: a request has 38, the journal 20, and the indexes and totals 13. It would also save about 100 ns. But the log would hold one replica's computation, so a wrong row would pay a wrong account on every replica alike. A second replica's check adds a hop to the commit, and clients could no longer send bodies to the backups directly. Both slow the main job, and 930 ns would still miss the goal. |
+| An interval that follows the rate | [Built and rejected before](parallel-checkpoints.md#a-longer-interval-under-a-high-load-was-rejected). Pacing already follows the rate. |
+| A retention that follows the rate | A running peer already gets eight times the retention, which is 13 s at 8,000,000 transfers/s. |
+| [Linking](write-once.md) the log's files into the journal | The journal shares no long run of bytes with a request. |
+| A compact table of busy accounts | It could save about 25 ns under Zipf load, by an estimate, and would cost uniform load. |
+| One posting for both the account index and the totals | It would save three passes over the records, or about 25 ns by an estimate. Amounts above 2^27 would double its memory. |
+
+A run with holds and references at 3,000,000 transfers/s has no result, because its verification outlasted the timeout of 100 s.
