@@ -268,14 +268,14 @@ define_trace_events! {
     ReplacedClientCopy,
     /// A backup joined a header from the primary to a body from the client.
     JoinedBackupCopy,
-    /// A backup wrote a body before it had the header.
-    PrewroteBody,
     /// The primary admitted a client's copy before the entry point had forwarded the request.
     AdmittedAnnouncedRequest,
     /// A request followed its announcement too late for its copies to be of use.
     ReportedSlowTransfer,
     /// A backup held back a write that the quorum does not need.
     DeferredWrite,
+    /// A commit needed a deferred write, so the primary defers none for a period.
+    PausedDeferredWrites,
     /// A body was dropped, because too many had no entry yet.
     DroppedBody,
     /// A backup stopped taking bodies from an entry point, because one was too late.

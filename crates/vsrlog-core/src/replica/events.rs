@@ -141,11 +141,6 @@ impl Replica {
         self.liveness.set_starved(is_starved);
     }
 
-    /// Records whether another member writes to this replica's disk. Only then does it defer writes.
-    pub fn set_disk_shared(&mut self, is_shared: bool) {
-        self.deferred_write.is_disk_shared = is_shared;
-    }
-
     /// Returns the linked members that are expected to write the checkpoint that this replica captures now.
     pub fn find_checkpointing_peers(&self) -> ReplicaSet {
         create_context!(self).find_checkpointing_peers()

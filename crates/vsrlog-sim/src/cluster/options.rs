@@ -33,8 +33,6 @@ pub struct ClusterOptions {
     pub network: NetworkOptions,
     /// The delays of every replica's threads.
     pub delays: HostDelays,
-    /// Whether each replica is told that it shares its disk with another. It does not change `delays`.
-    pub is_disk_shared: bool,
     /// Whether a replica may boot from a rolled-back disk beyond what the guarantees allow. Only
     /// tests of the checkers set it.
     pub allows_excess_rollbacks: bool,
@@ -67,7 +65,6 @@ impl Default for ClusterOptions {
             client: ClientConfig::default(),
             network: NetworkOptions::default(),
             delays: HostDelays::default(),
-            is_disk_shared: false,
             allows_excess_rollbacks: false,
             application: None,
             history: None,

@@ -26,13 +26,7 @@ pub(crate) fn commit_large_request(cluster: &mut Cluster, client: ClientId) {
 /// Returns a cluster with 2 ms between the zones whose primary is A, and a client near `replica` that has sent a
 /// large request.
 pub(crate) fn start_with_client_at(replica: ReplicaId) -> (Cluster, ClientId) {
-    start_zones_with_client_at(ClusterOptions::default(), replica)
-}
-
-pub(crate) fn start_zones_with_client_at(
-    mut options: ClusterOptions,
-    replica: ReplicaId,
-) -> (Cluster, ClientId) {
+    let mut options = ClusterOptions::default();
     options.network.set_zone_round_trips(&options.zones, |_, _| Duration::from_millis(2));
     let (mut cluster, _) = start_with_options(options);
     let client = cluster.add_client_at(ClientLocation::At(replica));

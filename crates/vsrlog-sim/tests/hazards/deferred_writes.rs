@@ -1,22 +1,16 @@
-//! The replicas that the quorum of a large request does not need, and that write it later if they share a disk.
+//! The zone that the quorum of a large request does not need, and that writes it later.
 
 use std::time::Duration;
 
 use vsrlog_core::TraceEvent;
 use vsrlog_format::message::Payload;
 use vsrlog_format::types::{ReplicaId, ReplicaSet};
-use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, D, E, F, Stage};
+use vsrlog_sim::{A, B, C, ClientId, Cluster, D, E, F, Stage};
 
 use crate::client_copies::{
-    commit_large_request, find_remote_recipient, start_with_client_at, start_zones_with_client_at,
-    submit_large_request,
+    commit_large_request, find_remote_recipient, start_with_client_at, submit_large_request,
 };
 use crate::script::{Script, match_packets};
-
-fn start_with_shared_disk(entry_point: ReplicaId) -> (Cluster, ClientId) {
-    let options = ClusterOptions { is_disk_shared: true, ..Default::default() };
-    start_zones_with_client_at(options, entry_point)
-}
 
 /// Commits a large request, and returns its latency and the replicas that the primary has allowed to defer it.
 fn measure_request(cluster: &mut Cluster, client: ClientId) -> (Duration, Vec<ReplicaId>) {
@@ -34,28 +28,28 @@ fn measure_request(cluster: &mut Cluster, client: ClientId) -> (Duration, Vec<Re
 }
 
 #[test]
-fn replicas_that_get_the_body_last_write_after_the_reply() {
-    let (mut cluster, client) = start_with_shared_disk(C);
+fn zone_without_the_primary_and_the_body_writes_after_the_reply() {
+    let (mut cluster, client) = start_with_client_at(C);
 
     let call = submit_large_request(&mut cluster, client);
     let op = cluster.wait_for_reply(call).op;
 
-    for replica in [B, E, F] {
+    for replica in [E, F] {
         let status = cluster.get_status(replica);
         assert_eq!((status.head.op, status.synced_op), (op, op - 1));
     }
     cluster.run_for(Duration::from_millis(3));
     assert_eq!([E, F].map(|replica| cluster.get_status(replica).synced_op), [op; 2]);
 
-    let (mut cluster, client) = start_with_shared_disk(B);
-    let recipient = find_remote_recipient(&mut cluster, client);
-    let expected_replicas = Vec::from_iter([C, D, E, F].into_iter().filter(|&id| id != recipient));
+    let (mut cluster, client) = start_with_client_at(B);
+    let is_copied_to_second_zone = [C, D].contains(&find_remote_recipient(&mut cluster, client));
+    let expected_replicas = if is_copied_to_second_zone { [E, F] } else { [C, D] };
     assert_eq!(measure_request(&mut cluster, client).1, expected_replicas);
 }
 
 #[test]
 fn deferred_write_is_issued_without_a_next_write() {
-    let (mut cluster, client) = start_with_shared_disk(C);
+    let (mut cluster, client) = start_with_client_at(C);
     let get_unsynced_counts = |cluster: &Cluster| {
         [E, F]
             .map(|replica| cluster.get_status(replica))
@@ -66,7 +60,7 @@ fn deferred_write_is_issued_without_a_next_write() {
     for _ in 0..2 {
         let deferral_count = cluster.count_event(TraceEvent::DeferredWrite);
         commit_large_request(&mut cluster, client);
-        assert_eq!(cluster.count_event(TraceEvent::DeferredWrite), deferral_count + 3);
+        assert_eq!(cluster.count_event(TraceEvent::DeferredWrite), deferral_count + 2);
         assert_eq!(get_unsynced_counts(&cluster), [1; 2]);
 
         cluster.run_for(Duration::from_millis(3));
@@ -78,7 +72,7 @@ fn deferred_write_is_issued_without_a_next_write() {
 
 #[test]
 fn next_write_ends_the_deferral_and_keeps_the_order() {
-    let (mut cluster, client) = start_with_shared_disk(C);
+    let (mut cluster, client) = start_with_client_at(C);
     let deferral_count = cluster.count_event(TraceEvent::DeferredWrite);
 
     submit_large_request(&mut cluster, client);
@@ -87,55 +81,51 @@ fn next_write_ends_the_deferral_and_keeps_the_order() {
     let op = cluster.wait_for_reply(call).op;
     cluster.run_for(Duration::from_micros(500));
 
-    assert_eq!(cluster.count_event(TraceEvent::DeferredWrite), deferral_count + 3);
+    assert_eq!(cluster.count_event(TraceEvent::DeferredWrite), deferral_count + 2);
     assert_eq!([E, F].map(|replica| cluster.get_status(replica).synced_op), [op; 2]);
 }
 
 #[test]
-fn one_stalled_disk_delays_no_request_if_each_replica_has_its_own() {
+fn one_stalled_disk_makes_no_request_wait_for_a_deferred_write() {
     for stalled_replica in [A, B, C, D] {
         let (mut cluster, client) = start_with_client_at(C);
         let (normal_latency, _) = measure_request(&mut cluster, client);
 
         cluster.stall_stage(stalled_replica, Stage::Write);
-        let (latency, _) = measure_request(&mut cluster, client);
+        let (latency, deferring_replicas) = measure_request(&mut cluster, client);
 
+        assert_eq!(deferring_replicas, [E, F]);
         assert!(
             latency < normal_latency + Duration::from_micros(500),
             "{stalled_replica}: {latency:?}"
         );
-        assert_eq!(cluster.count_event(TraceEvent::DeferredWrite), 0);
+        assert_eq!(measure_request(&mut cluster, client).1, [], "{stalled_replica} lags");
     }
 }
 
 #[test]
-fn stalled_writer_makes_only_one_request_wait_for_a_deferred_write() {
-    for stalled_replica in [A, C, D] {
-        let (mut cluster, client) = start_with_shared_disk(C);
-        let (normal_latency, _) = measure_request(&mut cluster, client);
+fn commit_that_needs_a_deferred_write_pauses_the_deferral() {
+    let (mut cluster, client) = start_with_client_at(C);
+    [C, D].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Write));
 
-        cluster.stall_stage(stalled_replica, Stage::Write);
-        let (first_latency, deferring_replicas) = measure_request(&mut cluster, client);
-        let (latency, later_replicas) = measure_request(&mut cluster, client);
+    assert_eq!(measure_request(&mut cluster, client).1, [E, F]);
+    [C, D].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Write));
+    cluster.wait_for_convergence();
 
-        assert_eq!([deferring_replicas, later_replicas], [vec![B, E, F], vec![]]);
-        assert!(
-            first_latency < latency + Duration::from_micros(2500)
-                && latency < normal_latency + Duration::from_micros(500),
-            "{stalled_replica}: {first_latency:?}, {latency:?}"
-        );
-    }
+    assert_eq!(measure_request(&mut cluster, client).1, []);
+    cluster.run_for_timeouts(20);
+    assert_eq!(measure_request(&mut cluster, client).1, [E, F]);
 }
 
 #[test]
 fn deferred_write_is_no_copy_for_a_commit() {
-    let (mut cluster, client) = start_with_shared_disk(C);
+    let (mut cluster, client) = start_with_client_at(C);
     let deferral_count = cluster.count_event(TraceEvent::DeferredWrite);
     [B, C, D].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Write));
 
     let call = submit_large_request(&mut cluster, client);
     cluster
-        .wait_until(|cluster| cluster.count_event(TraceEvent::DeferredWrite) == deferral_count + 3);
+        .wait_until(|cluster| cluster.count_event(TraceEvent::DeferredWrite) == deferral_count + 2);
     [E, F].into_iter().for_each(|replica| cluster.crash_replica(replica));
     cluster.run_for(Duration::from_millis(20));
 

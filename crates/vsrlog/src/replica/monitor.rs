@@ -14,7 +14,6 @@ use vsrlog_format::types::ReplicaId;
 use vsrlog_transport::{CorePlacer, ReplicaEvent};
 
 use super::clock_log::ClockLog;
-use super::disk_sharing::DiskSharing;
 use super::lifecycle::Lifecycle;
 use super::memory_plan::release_memory_near_limit;
 use super::shared_status::SharedStatus;
@@ -106,7 +105,6 @@ pub(super) async fn run_monitor(
     memory_limit: Option<u64>,
     catch_up: &CatchUp,
     mut placer: CorePlacer,
-    mut disk_sharing: Option<DiskSharing>,
 ) {
     let _guard = StopGuard { lifecycle, workers: Some(workers) };
     let replica = lifecycle.replica.0;
@@ -138,11 +136,6 @@ pub(super) async fn run_monitor(
         log_history_changes(&previous, &status);
         let now = Instant::now();
         clock_log.log_changes(&status, now);
-        if let Some(sharing) = &mut disk_sharing
-            && let Some(is_shared) = sharing.poll_shared(status.membership.iter_replicas(), now)
-        {
-            shared_status.is_disk_shared.store(is_shared, Ordering::Relaxed);
-        }
         if let Some(TransferProgress { op, total_bytes, remaining_bytes, remaining_ms, .. }) =
             status.transfer
             && now >= transfer_log_time

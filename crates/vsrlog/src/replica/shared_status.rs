@@ -14,8 +14,6 @@ pub(super) struct SharedStatus {
     pub(super) outvoted_peer_count: AtomicUsize,
     /// The monitor's last result of [`super::starvation`], which the protocol takes.
     pub(super) is_starved: AtomicBool,
-    /// The monitor sets it, and the protocol reads it.
-    pub(super) is_disk_shared: AtomicBool,
 }
 
 impl SharedStatus {
@@ -25,7 +23,6 @@ impl SharedStatus {
             max_age,
             outvoted_peer_count: 0.into(),
             is_starved: false.into(),
-            is_disk_shared: false.into(),
         }
     }
 

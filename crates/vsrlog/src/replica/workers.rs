@@ -19,7 +19,6 @@ use super::checkpoint_threads::{self, CheckpointerCommand, HistoryRunner};
 use super::chunks::{self, Pacer, ReadPool, StoreContext};
 use super::client_output::ClientOutput;
 use super::directory::Directory;
-use super::disk_sharing::DiskSharing;
 use super::local_clients::LocalClients;
 use super::metrics::Observables;
 use super::network::{Attachment, NodeOwnership};
@@ -174,10 +173,6 @@ pub(super) fn start_workers(
     drop(builder.store);
     let placer =
         CorePlacer::new(config.network.places_threads && threads.tenancy == Tenancy::SingleGroup);
-    let directory = &context.get_replica_config().data_directory;
-    let disk_sharing = (threads.tenancy == Tenancy::SingleGroup)
-        .then(|| DiskSharing::announce(config.cluster_id, context.replica, directory))
-        .flatten();
     monitor.spawn_task(Role::Monitor, async move |lifecycle| {
         monitor::run_monitor(
             &lifecycle,
@@ -188,7 +183,6 @@ pub(super) fn start_workers(
             memory_limit,
             &catch_up,
             placer,
-            disk_sharing,
         )
         .await;
         drop(node_token);

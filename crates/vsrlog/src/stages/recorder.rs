@@ -196,16 +196,12 @@ impl StageRecorder {
     /// Call it before the protocol handles `message`, or before the apply thread sends it.
     #[inline]
     pub(crate) fn record_message(&self, message: &Message) {
-        let label = match message.payload { Payload::Request(..) => "req", Payload::RequestCopy(..) => "copy", Payload::ForwardedRequest(..) => "fwd", Payload::ForwardedAnnouncement(..) => "ann", Payload::PrepareHeader(..) | Payload::Prepare(..) => "hdr", Payload::PrepareOk(..) => "ok", Payload::Reply(..) => "reply", _ => "" };
-        if !label.is_empty() && !vsrlog_format::exp::is_on("quiet") { vsrlog_format::exp::mark(label, message.sender.0.into()); }
         self.record_with(|recording| recording.record_message(message));
     }
 
     /// Call it before `action` of `replica` is performed.
     #[inline]
     pub(crate) fn record_action(&self, action: &Action, replica: &vsrlog_core::Replica) {
-        if let Action::Write(WriteCommand { operation: WriteOperation::Append { .. }, .. }) = action { vsrlog_format::exp::mark(if replica.find_primary_progress().is_some() { "order" } else { "log" }, self.replica.0.into()); }
-        if let Action::Execute(ExecutorCommand::Apply(_)) = action { vsrlog_format::exp::mark("commit", 0); }
         self.record_with(|recording| match action {
             Action::Write(WriteCommand {
                 operation: WriteOperation::Append { entries, .. },
@@ -264,7 +260,6 @@ impl StageRecorder {
     /// Call it before the apply thread handles `command`.
     #[inline]
     pub(crate) fn begin_execution(&self, command: &ExecutorCommand) -> StartedWork {
-        if let ExecutorCommand::Apply(_) = command { vsrlog_format::exp::mark("apply", 0); }
         self.record_with(|recording| {
             let ExecutorCommand::Apply(entries) = command else { return StartedWork::default() };
             recording.record_entries(entries, |_, _| Stage::ApplyStarted);

@@ -1,13 +1,14 @@
-//! The replicas that get a large body last write it slightly later, or with their next write, if they share a disk.
+//! The zones that a large request's quorum does not need write it slightly later, or with their next write.
 //!
-//! **This helps only replicas that share a disk**, whose simultaneous writes slow one another. A replica with its own disk
-//! defers nothing, because its write hides a slow one of another replica.
+//! **This helps only replicas that share a disk**, whose simultaneous writes slow one another. With a disk for each
+//! replica it neither gains nor costs anything.
 //!
-//! The primary names the deferring replicas in the `Prepare`. The others must be up to date and form a quorum, so a
-//! replica that stalls or fails makes one commit wait for a deferred write.
+//! The primary names the deferring replicas in the `Prepare`. The others must be up to date, and must form a quorum
+//! without any one of them, so one slow or dead replica never makes a commit wait for a deferred write. If a commit
+//! needs one nevertheless, nothing is deferred for a period.
 //!
 //! A deferred write is only issued later. The order of writes is unchanged, and it is acknowledged after its sync like any
-//! other, so nothing here affects safety. See `journal/request-route.md` and `journal/prewrites.md`.
+//! other, so nothing here affects safety. See `journal/request-route.md`.
 
 use std::time::Duration;
 
@@ -17,40 +18,68 @@ use vsrlog_format::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 use crate::replica::action::{Action, Actions, TraceEvent};
 use crate::replica::context::StepContext;
+use crate::replica::replication::backoff_period::BackoffPeriod;
 
 /// About the time in which the quorum writes a full range.
 const WRITE_DELAY: Duration = Duration::from_micros(2000);
 
-/// Returns the replicas that may defer the write of entries whose bodies the clients of `entry_points` have also sent to
-/// `copy_recipients`. Those are the ones to which an entry point forwards a body across zones.
-pub(super) fn select_deferring_replicas(
-    context: &StepContext,
-    acknowledged_ops: &[OpNumber; MAX_REPLICA_COUNT],
-    entry_points: ReplicaSet,
-    copy_recipients: ReplicaSet,
-) -> ReplicaSet {
-    let membership = context.consensus.get_membership();
-    let has_early_body = |&replica: &ReplicaId| {
-        let zone = membership.find_zone(replica);
-        vsrlog_format::exp::is_on("od") && copy_recipients.iter().chain([context.id]).any(|other| membership.find_zone(other) == zone) || replica == context.id
-            || copy_recipients.contains(replica)
-            || entry_points.iter().any(|entry_point| membership.find_zone(entry_point) == zone)
-    };
-    let current_writers = membership.iter_replicas().filter(has_early_body).filter(|&replica| {
-        (replica == context.id || context.peers.get_linked().contains(replica))
-            && acknowledged_ops[replica.to_index()] >= context.consensus.get_commit()
-    });
-    if !membership.find_replicated_value(current_writers.map(|replica| (replica, true))) {
-        return ReplicaSet::default();
+/// The primary's choice of the replicas that defer a write.
+#[derive(Clone, Debug, Default)]
+pub(super) struct DeferralPolicy {
+    /// The first uncommitted op whose write is deferred, and the replicas that write it at once.
+    observed: Option<(OpNumber, ReplicaSet)>,
+    pause: BackoffPeriod,
+}
+
+impl DeferralPolicy {
+    /// Returns the replicas that defer the write of the entries up to `op`, which the zones of `route` write at once.
+    pub(super) fn select_deferring_replicas(
+        &mut self,
+        context: &StepContext,
+        acknowledged_ops: &[OpNumber; MAX_REPLICA_COUNT],
+        op: OpNumber,
+        route: ReplicaSet,
+    ) -> ReplicaSet {
+        let membership = context.consensus.get_membership();
+        let is_near_route = |&replica: &ReplicaId| {
+            route.iter().any(|other| membership.find_zone(other) == membership.find_zone(replica))
+        };
+        let writers: ReplicaSet = membership.iter_replicas().filter(is_near_route).collect();
+        let current_writers = writers.iter().filter(|&replica| {
+            (replica == context.id || context.peers.get_linked().contains(replica))
+                && acknowledged_ops[replica.to_index()] >= context.consensus.get_commit()
+        });
+        let has_quorum_without = |absent: ReplicaId| {
+            let others = current_writers.clone().filter(|&replica| replica != absent);
+            membership.find_replicated_value(others.map(|replica| (replica, true)))
+        };
+        if self.pause.is_active(context.get_now()) || !writers.iter().all(has_quorum_without) {
+            return ReplicaSet::default();
+        }
+        self.observed.get_or_insert((op, writers));
+        membership.iter_replicas().filter(|&replica| !writers.contains(replica)).collect()
     }
-    membership.iter_replicas().filter(|replica| !has_early_body(replica)).collect()
+
+    /// Starts the pause if the observed op has committed without a quorum of the replicas that wrote it at once.
+    pub(super) fn check_commit(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        acknowledged_ops: &[OpNumber; MAX_REPLICA_COUNT],
+    ) {
+        let commit = context.consensus.get_commit();
+        let Some((op, writers)) = self.observed.take_if(|(op, _)| *op <= commit) else { return };
+        let ops = writers.iter().map(|replica| (replica, acknowledged_ops[replica.to_index()]));
+        if context.consensus.get_membership().find_replicated_value(ops) < op {
+            actions.trace_event(TraceEvent::PausedDeferredWrites);
+            self.pause.start_period(context.get_now(), context.peers.get_timeout());
+        }
+    }
 }
 
 /// Holds back at most one write of a backup.
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct DeferredWrite {
-    /// See [`Replica::set_disk_shared`](crate::Replica::set_disk_shared).
-    pub(in crate::replica) is_disk_shared: bool,
     /// The last op of the range whose write may be deferred.
     deferrable_op: Option<OpNumber>,
     /// The write, and the machine time at which it is due.
@@ -59,7 +88,7 @@ pub(in crate::replica) struct DeferredWrite {
 
 impl DeferredWrite {
     pub(in crate::replica) fn allow_deferral(&mut self, last_op: OpNumber) {
-        self.deferrable_op = self.is_disk_shared.then_some(last_op);
+        self.deferrable_op = Some(last_op);
     }
 
     /// Returns the next of `actions`, with the deferrable write moved to its due time or before the next write.
