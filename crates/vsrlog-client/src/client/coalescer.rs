@@ -466,7 +466,7 @@ impl Task {
                 let start_timer = || Box::pin(tokio::time::sleep(MAX_OPEN_DURATION));
                 batch.send_timer.get_or_insert_with(start_timer).as_mut().poll(context).is_ready()
             };
-            if state.in_flight_count < { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("FL").map_or(MAX_IN_FLIGHT_COUNT, |v| v.parse().unwrap())); *V }
+            if state.in_flight_count < MAX_IN_FLIGHT_COUNT
                 || state.open_batch.as_mut().is_some_and(poll_send_timer)
             {
                 self.shared.send_open_batch(&mut state);

@@ -118,7 +118,7 @@ impl Disk for JournaledDisk {
         let (mut state, writer) = (self.lock_state(), self.journal.register_writer());
         // The write that precedes the renaming of a recycled segment must not make that end the lease.
         let is_segment_start = first_block == 0 && parse_segment_name(name).is_some();
-        if blocks.len() <= MAX_ENTRY_BLOCK_COUNT.min({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("JB").map_or(128, |v| v.parse().unwrap())); *V }) && !is_segment_start {
+        if blocks.len() <= MAX_ENTRY_BLOCK_COUNT && !is_segment_start {
             self.update_lease(&mut state, writer.is_contended)?;
             self.has_lease.store(state.lease.is_some(), Ordering::Relaxed);
             if let Some(lease) = &state.lease

@@ -51,7 +51,7 @@ pub struct JournalOptions {
 
 impl Default for JournalOptions {
     fn default() -> Self {
-        Self { max_size: 128 << 20, min_writer_count: { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("JW").map_or(4, |v| v.parse().unwrap())); *V } }
+        Self { max_size: 128 << 20, min_writer_count: 4 }
     }
 }
 

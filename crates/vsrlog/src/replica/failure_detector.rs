@@ -113,7 +113,7 @@ struct ElectionQueue {
 impl ElectionQueue {
     fn start_election(&mut self, now: Instant) -> Option<(ClusterId, ElectionPermit)> {
         self.running.retain(|(token, deadline)| token.strong_count() > 0 && now < *deadline);
-        if self.running.len() >= { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("EL").map_or(MAX_ELECTION_COUNT, |v| v.parse().unwrap())); *V } {
+        if self.running.len() >= MAX_ELECTION_COUNT {
             return None;
         }
         let ((group_id, failed_node), token) = (self.waiting.pop_first()?, Arc::new(()));

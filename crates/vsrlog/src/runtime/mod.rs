@@ -49,7 +49,7 @@ impl Role {
 
     fn create_options(self, replica: ReplicaId, core_count: usize) -> SchedulerOptions {
         let (name, class, max_active_count, stall_timeout_ms) = match self {
-            Self::Wal => ("wal", ThreadClass::Interactive, { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("WT").map_or(96, |v| v.parse().unwrap())); *V }, 50),
+            Self::Wal => ("wal", ThreadClass::Interactive, 48, 50),
             Self::Read => ("read", ThreadClass::Compute, 4, 20),
             Self::Maintain => ("maintain", ThreadClass::Compute, 2, 100),
             Self::Checkpoint => ("checkpoint", ThreadClass::Bulk, 4, 200),

@@ -175,7 +175,7 @@ impl State {
     fn has_unclaimed_task(&self, options: &SchedulerOptions, now: Instant) -> bool {
         let free_count = options.max_active_count.saturating_sub(self.start_times.len());
         let waking_count = self.idle_threads.iter().filter(|idle| idle.wake_time <= now).count();
-        self.ready_tasks.len().min(free_count) > waking_count && 1 == { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("WK").map_or(1, |v| v.parse().unwrap())); *V }
+        self.ready_tasks.len().min(free_count) > waking_count
     }
 
     /// Returns a sleeping thread whose last task is the next one, because its caches hold the data, or else the last one.
