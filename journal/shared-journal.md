@@ -22,7 +22,7 @@ While a group uses it, its spare files are not zero-filled, and its seal waits 5
 ## Results
 
 One run of `many_groups` for each cell, on a dedicated 32-vCPU machine whose disk three nodes shared. All records were verified. Up to 96 writers ran at a time, unless a row says otherwise.
-"Without" is the same build with the journal switched off. Commit `BENCHCOMMIT` has the switches and the script.
+"Without" is the same build with the journal switched off. Commit `618d6654` has the switches and the script.
 
 | Records/s | One in flight for each group | 16,384 in flight | Disk writes, MiB | Steal (s) |
 |---|---|---|---|---|

@@ -42,3 +42,10 @@ One run each with 1,000 groups, per node. The last column is from a dedicated ma
 | Disk (MiB) | 787 | 787 | 791 | 2,000 |
 
 In the simulator, a link carried 373 heartbeats in 300 s before, and 55 with sleep. In the 48 s after a request to each group, a node still takes 0.6 cores.
+
+## 10,000 groups
+
+**This size is not reached.** Three nodes on a machine with other load had opened 9,726 groups each after 5 minutes, when the run was ended. A node then had 1.2 GiB of anonymous memory, which is 127 KiB for each group. Its idle processor time and a kill were not measured.
+
+The start is quadratic. Half of its time is in `find_record_with_added_voters`, which lists the runtime directory for each group, and the three nodes had 30,000 restart records there. That needs an index by group, or a directory for each.
+By the figures for 1,000 groups, the appends after a kill would alone take 700 ms, against a limit of 500.
