@@ -39,7 +39,7 @@ The first primary is now the preferred one, which also saves a handover. Shorten
 
 - The catalog grew onto the only spare node just before another was known to be dead, and then kept five members with a dead one. It now shrinks to three if no node can replace a dead or draining member.
 - A successful repair forgot the failed target, so balancing moved the replica there again at once, and gave up every 16 s for ever. The model showed no error in that, and real nodes behind a packet filter did.
-- When all nodes were stopped together, a former primary waited eight suspicion timeouts, or 24 s, for a successor that had stopped too. It now waits only while a replica that it hears can lead.
+- When all nodes were stopped together, a former primary waited eight suspicion timeouts, or 24 s, for a successor that had stopped too. It now waits only while a replica that it hears can lead, and the stop takes 6 s, which is the time for which its offer stands.
 - The model of a group let a restarted replica vote at once, so the simulation could not find the hang of small groups. It now has the wait of a sole voter, and stores an epoch in each directory.
 
 ## Checks

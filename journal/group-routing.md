@@ -33,4 +33,5 @@ Clients of one router share sockets and credentials, but not connections.
 ## Certificates
 
 A prefix is a URI among the subject alternative names, because a DNS name cannot hold `/` and ignores case. The node compares it with the name under which it has started the group, not with one from the client.
-A limited certificate is a reader of the catalog, so it cannot create or delete groups, and it sees all names. Filtering would need the prefixes in the catalog's queries, which a state machine does not get.
+A limited certificate is a reader of the catalog, so it cannot create or delete groups. A state machine gets only a hash of its caller, so there the caller's name is a hash of its prefixes.
+Its queries state the prefixes, and the catalog compares the hashes and then filters. Passing the prefixes with every read would have changed the messages of all clusters.

@@ -47,6 +47,8 @@ pub enum CatalogError {
     Rebuilding(Vec<u16>),
     #[error("the catalog has just been created, and does not know its nodes yet")]
     Uninitialized,
+    #[error("the certificate is limited to prefixes of group names, and none of them matches")]
+    OutsidePrefixes,
     #[error("the request needs an operator certificate")]
     NotPermitted,
     #[error("the catalog has changed since the request was planned")]

@@ -23,6 +23,10 @@ const MAX_PAGE_SIZE: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the fields are described with their variants")]
 pub enum Query {
+    /// [`Self::FindName`] for a certificate with `permitted_prefixes`. The node checks those.
+    FindPermittedName { name: String, permitted_prefixes: Vec<String> },
+    /// Likewise, [`Self::ListGroups`] without the groups outside them.
+    ListPermittedGroups { prefix: String, after_name: String, permitted_prefixes: Vec<String> },
     /// [`Answer::Lookup`] of a name.
     FindName(String),
     /// [`Answer::Acceptance`] if `name` is free, `node` can take a replica, and other nodes can take the rest.
@@ -95,6 +99,33 @@ pub struct NodeSummary {
     pub is_awaited: bool,
 }
 
+impl Query {
+    /// Returns the form of this query for a certificate that is limited to `permitted_prefixes`, if it has one.
+    pub fn limit_to_prefixes(self, permitted_prefixes: Vec<String>) -> Self {
+        match self {
+            _ if permitted_prefixes.is_empty() => self,
+            Self::FindName(name) => Self::FindPermittedName { name, permitted_prefixes },
+            Self::ListGroups { prefix, after_name } => {
+                Self::ListPermittedGroups { prefix, after_name, permitted_prefixes }
+            }
+            query => query,
+        }
+    }
+
+    /// Returns the prefixes outside which the answer reveals no group. It is empty if there is no such limit.
+    pub fn get_permitted_prefixes(&self) -> &[String] {
+        match self {
+            Self::FindPermittedName { permitted_prefixes, .. }
+            | Self::ListPermittedGroups { permitted_prefixes, .. } => permitted_prefixes,
+            _ => &[],
+        }
+    }
+}
+
+fn has_any_prefix(name: &str, prefixes: &[String]) -> bool {
+    prefixes.iter().any(|prefix| name.starts_with(prefix))
+}
+
 impl Catalog {
     /// Answers `query`.
     pub fn execute_query(&self, query: Query) -> Answer {
@@ -113,19 +144,38 @@ impl Catalog {
             Query::FindName(name) => Answer::Lookup(self.look_up_name(name)),
             Query::FindGroup(id) => Answer::Groups(Vec::from_iter(self.groups.get(&id).cloned())),
             Query::ListGroups { prefix, after_name } => {
-                let start = match after_name < prefix {
-                    true => Bound::Included(prefix.clone()),
-                    false => Bound::Excluded(after_name),
-                };
-                let entries = (self.group_ids.range((start, Bound::Unbounded)))
-                    .take_while(|(name, _)| name.starts_with(&prefix));
-                let groups = entries.map(|(_, group_id)| self.groups[group_id].clone());
-                Answer::Groups(groups.take(MAX_PAGE_SIZE).collect())
+                Answer::Groups(self.list_groups(&prefix, after_name, |_| true))
+            }
+            Query::FindPermittedName { name, permitted_prefixes } => {
+                match has_any_prefix(&name, &permitted_prefixes) {
+                    true => Answer::Lookup(self.look_up_name(name)),
+                    false => Answer::Refusal(CatalogError::OutsidePrefixes),
+                }
+            }
+            Query::ListPermittedGroups { prefix, after_name, permitted_prefixes } => {
+                let is_permitted = |name: &str| has_any_prefix(name, &permitted_prefixes);
+                Answer::Groups(self.list_groups(&prefix, after_name, is_permitted))
             }
             Query::PlanChanges { replacement_timeout, nonce } => {
                 Answer::Plan(plan_changes(self, replacement_timeout, nonce))
             }
         }
+    }
+
+    fn list_groups(
+        &self,
+        prefix: &str,
+        after_name: String,
+        predicate: impl Fn(&str) -> bool,
+    ) -> Vec<GroupRecord> {
+        let start = match after_name.as_str() < prefix {
+            true => Bound::Included(prefix.to_owned()),
+            false => Bound::Excluded(after_name),
+        };
+        let entries = (self.group_ids.range((start, Bound::Unbounded)))
+            .take_while(|(name, _)| name.starts_with(prefix))
+            .filter(|(name, _)| predicate(name));
+        entries.map(|(_, group_id)| self.groups[group_id].clone()).take(MAX_PAGE_SIZE).collect()
     }
 
     fn look_up_name(&self, name: String) -> Result<GroupLookup, CatalogError> {

@@ -141,8 +141,20 @@ async fn interrupted_payments_between_two_ledgers_move_money_once() {
         }
         assert_eq!(move_money(&east, &west, payment).await.unwrap(), expected);
     }
+    let (backups, timeout_ms) = (directory.path().join("backups"), TIMEOUT.as_millis());
+    processes.start_replica(0).unwrap();
+    for arguments in [
+        "status --group east --wait-s 60",
+        "backup create --group east --node 1",
+        "group restore copy --node 1",
+    ] {
+        let mut command = build_command(&format!("{arguments} --timeout-ms {timeout_ms}"));
+        expect_success(command.args((!arguments.starts_with("status")).then_some(&backups)));
+    }
+    let copy = LedgerClient::new(deployment.open_group("copy").await.unwrap());
     for (ledger, account_id, expected) in [
         (&east, 2, [100, 1_000, 0]),
+        (&copy, 2, [100, 1_000, 0]),
         (&east, CLEARING_ACCOUNT_ID, [0, 100, 0]),
         (&west, CLEARING_ACCOUNT_ID, [100, 0, 0]),
         (&west, 3, [0, 100, 0]),

@@ -7,7 +7,8 @@ use std::process::Command;
 use serde_json::Value;
 use tempfile::TempDir;
 use vsrlog::testing::find_free_address;
-use vsrlog::{ArchiveConfig, Config};
+use vsrlog::{ArchiveConfig, CallError, ClientError, Config, OpNumber, TypedClient, Wait};
+use vsrlog_catalog::{Answer, Catalog, CatalogError, Query};
 use vsrlog_harness::launcher::ReplicaProcesses;
 
 use crate::fixture::{
@@ -292,6 +293,42 @@ fn groups_use_the_archive_until_they_are_deleted() {
     for name in ["earlier", "restored"] {
         assert!(deployment.run_command(&format!("tail --group {name}")) == input, "{name}");
     }
+}
+
+#[test]
+fn limited_certificate_sees_only_its_groups() {
+    let deployment = TestDeployment::start(&[0]);
+    deployment.run_command("group create a/first b/second c/third --replica-count 1");
+    let create_config = |role: &str, name: &str, options: &str| {
+        deployment.run_command(&format!("certificate issue --{role} {name}{options}"));
+        let mut config = deployment.load_config();
+        let path = config.client_certificate.with_file_name(format!("{role}-{name}"));
+        (config.client_certificate, config.client_key) =
+            (path.with_extension("pem"), path.with_extension("key"));
+        config
+    };
+    let list_names = |config: &Config| {
+        let groups = connect_client(config).list_groups("").wait().unwrap();
+        Vec::from_iter(groups.into_iter().map(|group| group.route.name))
+    };
+    assert_eq!(list_names(&create_config("reader", "all", "")), ["a/first", "b/second", "c/third"]);
+    let config = create_config("client", "some", " --group-prefix a/ --group-prefix c/");
+    assert_eq!(list_names(&config), ["a/first", "c/third"]);
+    let client = connect_client(&config);
+    client.open_group("c/third").wait().unwrap();
+    let catalog = TypedClient::<Catalog>::new(client.get_catalog_client().wait().unwrap());
+    let list_all = Query::ListGroups { prefix: String::new(), after_name: String::new() };
+    for query in [list_all.clone(), list_all.limit_to_prefixes(vec!["b/".to_owned()])] {
+        let answer = catalog.read(&query).wait().unwrap().value;
+        assert_eq!(answer, Answer::Refusal(CatalogError::OutsidePrefixes));
+    }
+    for name in ["b/second", "b/unknown"] {
+        let message = client.open_group(name).wait().unwrap_err().to_string();
+        assert!(message.contains("limited to prefixes"), "{message}");
+    }
+    assert!(client.list_nodes().wait().is_err());
+    let error = catalog.get_client().subscribe(OpNumber(1)).next_record().wait().unwrap_err();
+    assert!(matches!(error, ClientError::Call(CallError::NotGranted)), "{error}");
 }
 
 #[test]

@@ -31,6 +31,16 @@ pub enum Identity {
 }
 
 impl Identity {
+    /// Returns the identity that a deployment's catalog sees for a reader, and for any certificate with `group_prefixes`.
+    /// It lets the catalog check the prefixes that a query claims.
+    pub fn from_group_prefixes(group_prefixes: &[String]) -> Self {
+        let text: String =
+            group_prefixes.iter().map(|prefix| format!("{}:{prefix}", prefix.len())).collect();
+        let hash = digest(&SHA256, text.as_bytes());
+        let prefix = *hash.as_ref().first_chunk().expect("SHA-256 yields 32 bytes");
+        Self::Reader(format!("prefixes-{:032x}", u128::from_le_bytes(prefix)))
+    }
+
     /// Returns the owner of the sessions of this identity. It depends only on the role and the
     /// name, so sessions survive the replacement of a certificate.
     pub fn to_client_identity(&self) -> ClientIdentity {

@@ -59,9 +59,14 @@ impl PeerCertificate {
     ) -> Result<Identity, ConnectionError> {
         let mut prefixes = self.group_prefixes.iter();
         match group_name {
-            _ if self.group_prefixes.is_empty() => Ok(self.identity.clone()),
             // The catalog has the routes of the permitted groups.
-            Some("") => Ok(Identity::Reader("limited".to_owned())),
+            Some("")
+                if !self.group_prefixes.is_empty()
+                    || matches!(self.identity, Identity::Reader(_)) =>
+            {
+                Ok(Identity::from_group_prefixes(&self.group_prefixes))
+            }
+            _ if self.group_prefixes.is_empty() => Ok(self.identity.clone()),
             Some(name) if prefixes.any(|prefix| name.starts_with(prefix)) => {
                 Ok(self.identity.clone())
             }

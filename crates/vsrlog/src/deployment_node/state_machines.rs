@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
-use vsrlog_catalog::Catalog;
+use vsrlog_catalog::{Answer, Catalog, CatalogError, Query};
 use vsrlog_checkpoint::checkpoint::{Checkpoint, CheckpointError};
-use vsrlog_executor::state_machine::{ReadJob, StateMachine};
+use vsrlog_executor::state_machine::{CallerSelector, ReadAnswer, ReadJob, StateMachine};
+use vsrlog_executor::typed::{decode_input, process_input};
 use vsrlog_executor::wrapper::{Wrapped, Wrapper};
+use vsrlog_format::types::{ClientIdentity, ClientRole};
+use vsrlog_transport::Identity;
 
 use crate::config::Config;
 use crate::replica::{Node, Replica, ReplicaOptions};
@@ -19,7 +22,7 @@ pub(super) struct StateMachines(BTreeMap<&'static str, Starter>);
 impl StateMachines {
     pub(super) fn new() -> Self {
         let mut state_machines = Self(BTreeMap::new());
-        state_machines.insert_constructor(|| Ok::<_, String>(Wrapped(FixedCatalog::default())));
+        state_machines.insert_constructor(|| Ok::<_, String>(Wrapped(HostedCatalog::new())));
         state_machines
     }
 
@@ -55,27 +58,63 @@ impl StateMachines {
     }
 }
 
-/// Exempts the catalog from the replay check, because its results do not depend on the application's binary.
-#[derive(Default)]
-struct FixedCatalog(Catalog);
+/// Exempts the catalog from the replay check, because its results do not depend on the application's binary, and hides the
+/// other groups from a certificate that is limited to prefixes.
+struct HostedCatalog {
+    catalog: Catalog,
+    unlimited_callers: CallerSelector,
+}
 
-impl Wrapper for FixedCatalog {
+impl HostedCatalog {
+    fn new() -> Self {
+        let unlimited_reader = Identity::from_group_prefixes(&[]).to_client_identity();
+        let unlimited_callers = CallerSelector::new(move |caller| {
+            caller.get_role() > ClientRole::Reader || caller == unlimited_reader
+        });
+        Self { catalog: Catalog::default(), unlimited_callers }
+    }
+}
+
+impl Wrapper for HostedCatalog {
     type Inner = Catalog;
 
     fn get_inner(&self) -> &Catalog {
-        &self.0
+        &self.catalog
     }
 
     fn get_inner_mut(&mut self) -> &mut Catalog {
-        &mut self.0
+        &mut self.catalog
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
-        self.0.read(query)
+        self.catalog.read(query)
     }
 
     fn defer_read(&mut self, _: &[u8], _: &Checkpoint) -> Result<Option<ReadJob>, CheckpointError> {
         Ok(None)
+    }
+
+    fn read_restricted(
+        &mut self,
+        caller: ClientIdentity,
+        query: &[u8],
+        _: &Checkpoint,
+    ) -> Result<Option<ReadAnswer>, CheckpointError> {
+        if self.unlimited_callers.selects_caller(caller) {
+            return Ok(None);
+        }
+        let answer = process_input(query, decode_input(query), |query: Query| {
+            let claimed = Identity::from_group_prefixes(query.get_permitted_prefixes());
+            match claimed.to_client_identity() == caller {
+                true => self.catalog.execute_query(query),
+                false => Answer::Refusal(CatalogError::OutsidePrefixes),
+            }
+        });
+        Ok(Some(ReadAnswer::Ready(answer)))
+    }
+
+    fn get_log_readers(&self) -> Option<CallerSelector> {
+        Some(self.unlimited_callers.clone())
     }
 
     fn has_fixed_logic() -> bool {

@@ -7,6 +7,7 @@ use vsrlog_catalog::{Answer, Catalog, CatalogError, GroupLookup, Query, Request}
 use vsrlog_client_core::{CallError, Execution};
 use vsrlog_executor::typed::EncodingError;
 use vsrlog_format::route::{GroupRoute, check_group_name};
+use vsrlog_transport::Certificate;
 
 use crate::client::{Client, ClientError, ClientOptions, RouteFuture, RouteSource, TypedClient};
 use crate::config::Config;
@@ -18,6 +19,8 @@ const INITIALIZATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct CatalogSession {
     pub(super) config: Config,
     pub(super) options: ClientOptions,
+    /// Those of the certificate, when this session was created.
+    group_prefixes: Vec<String>,
     /// The last known route, which may have nodes that `config` lacks.
     route: Mutex<Option<GroupRoute>>,
     client: tokio::sync::Mutex<Option<TypedClient<Catalog>>>,
@@ -30,10 +33,19 @@ pub fn reject_answer(answer: &Answer) -> ClientError {
 }
 
 impl CatalogSession {
-    /// Does not connect yet.
+    /// Reads the certificate, and does not connect yet.
     pub fn new(config: &Config, options: ClientOptions) -> Result<Self, ClientError> {
         config.check_deployment()?;
-        Ok(Self { config: config.clone(), options, route: Mutex::default(), client: None.into() })
+        let mut certificates = Certificate::load_all(&config.client_certificate)
+            .map_err(|error| ClientError::Certificate(Arc::new(error)))?;
+        let group_prefixes = certificates.swap_remove(0).group_prefixes;
+        Ok(Self {
+            config: config.clone(),
+            options,
+            group_prefixes,
+            route: Mutex::default(),
+            client: None.into(),
+        })
     }
 
     /// Makes the next search start with `route`.
@@ -99,6 +111,7 @@ impl CatalogSession {
     /// Answers `query` by a linearizable read. A refusal is [`ClientError::Catalog`].
     pub async fn read_answer(&self, query: &Query) -> Result<Answer, ClientError> {
         let deadline = Instant::now() + self.options.timeout;
+        let query = &query.clone().limit_to_prefixes(self.group_prefixes.clone());
         loop {
             let client = self.get_client().await?;
             match self.check_result(client.get_client(), client.read(query).await)?.value {
