@@ -126,3 +126,7 @@ The last seconds are no effect of the fault, but of new steal time:
 
 [Both are changed](degraded-replicas.md#starved-replicas). The returning replica waited for its own checkpoints in about half of the samples, so it gained only half of the log's rate, and nothing while it was starved.
 The gap is long because such a network keeps the suspicion timeout high. I did not identify which of the earlier changes removed the aftermath.
+
+A third verified run had both changes, the digests in the log, and other machines, so it does not isolate their gain. Its p99 was 240 ms, against 1,537 and 4,538 ms. Each replica was degraded at some time, for 4 to 21 s, and the two worst seconds had a p99 of 1.1 s.
+The primary was starved, and handed over about 0.5 s before the planned power loss, with a gap of at most 21 ms. **So that run lost a backup, and not the primary.**
+The returning replica caught up only after 48 s. Its fetch of the log ended in a state transfer for an unknown reason, and that copied 235 MB at about 12 MB/s, mostly while its host withheld its cores.
