@@ -5,7 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use vsrlog::certificates::Identity;
+use vsrlog::identity::Identity;
 
 /// The most grants of a ledger, including the default one.
 pub const MAX_GRANT_COUNT: usize = 16_384;

@@ -80,6 +80,7 @@ pub mod identity {
     pub use vsrlog_format::types::{
         ClientIdentity, ClientRole, ClusterId, SessionId, StateMachineName,
     };
+    pub use vsrlog_transport::Identity;
 }
 
 /// Opening the groups of a deployment by name.
