@@ -107,6 +107,17 @@ pub(crate) fn configure_allocators(memory_limit_bytes: Option<u64>) {
     limit_c_arenas();
 }
 
+/// Ends the use of huge pages if `ledger_count` ledgers leave each a small limit. Their threads would each keep partly
+/// used ones, 40 MiB for each ledger (`journal/scaling.md`).
+#[allow(dead_code, reason = "the examples that include this file run no node")]
+pub(crate) fn adapt_to_share(memory_limit_bytes: Option<u64>, ledger_count: usize) {
+    if memory_limit_bytes
+        .is_some_and(|bytes| bytes / (ledger_count as u64) < MIN_RETAINING_LIMIT_BYTES)
+    {
+        avoid_fragmentation();
+    }
+}
+
 /// Returns freed memory at once.
 fn minimize_resident_memory() {
     // SAFETY: as in `retain_freed_memory`.

@@ -7,7 +7,7 @@ mod heap_prefault;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use fernhollow::Ledger;
+use fernhollow::{Ledger, SharedMemory};
 use vsrlog::resources::find_memory_limit;
 use vsrlog_cli::{DeploymentCommand, OperatorCommand, report_error};
 
@@ -120,7 +120,14 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             let ledger = import_log::import_when_pending(ledger, config.clone(), id);
             Ok(index_history::index_when_pending(ledger, config, id))
         }),
-        Command::Deployment(command) => command.run_command(|| Ok(Ledger::new()?)),
+        Command::Deployment(command) => {
+            let (memory, limit_bytes) =
+                (SharedMemory::default(), server_config.as_ref().and_then(find_memory_limit));
+            command.run_command(move || {
+                allocator::adapt_to_share(limit_bytes, memory.count_ledgers() + 1);
+                Ok(Ledger::new()?.with_shared_memory(&memory))
+            })
+        }
         Command::CreateAccount(arguments) => create_account::run_command(arguments),
         Command::Transfer(arguments) => transfer::run_command(arguments),
         Command::UpdateAccount(arguments) => update_account::run_command(arguments),

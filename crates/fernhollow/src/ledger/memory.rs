@@ -10,6 +10,8 @@
 //!
 //! `journal/memory-limits.md` has the figures.
 
+use std::sync::Arc;
+
 use vsrlog::CheckpointError;
 use vsrlog::resources::{LimitPolicy, MemoryBudget, RequestMemory};
 use zerocopy::Unalign;
@@ -167,6 +169,18 @@ impl CacheLimits {
     }
 }
 
+/// The memory of a process that runs several ledgers, each of which gets the whole process's limit. Each ledger that has
+/// a clone sizes its caches for an equal share.
+#[derive(Clone, Debug, Default)]
+pub struct SharedMemory(Arc<()>);
+
+impl SharedMemory {
+    /// Returns the number of clones, other than the one from which they are made.
+    pub fn count_ledgers(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+}
+
 /// Tracks the memory that the counts of the tables do not show, and that checkpoints free.
 #[derive(Default)]
 pub(super) struct TransientMemory {
@@ -229,6 +243,8 @@ pub(super) struct MemoryUse {
     pub(super) uncaptured_bytes: u64,
     /// The further memory of records that are invalid or have details.
     pub(super) extra_bytes: usize,
+    /// The ledgers that share the limit.
+    pub(super) ledger_count: usize,
 }
 
 impl MemoryUse {
@@ -248,6 +264,8 @@ impl MemoryUse {
             // This is over 500,000 statuses, however the load has lowered `max_state_bytes`.
             reserve_bytes: min_working_bytes / 2 + self.extra_bytes as u64,
         };
-        (budget, CacheLimits::new(working_bytes))
+        let max_retained_record_count = CacheLimits::new(working_bytes).max_retained_record_count;
+        let shares = CacheLimits::new(working_bytes / self.ledger_count.max(1) as u64);
+        (budget, CacheLimits { max_retained_record_count, ..shares })
     }
 }

@@ -49,9 +49,9 @@ pub(super) fn report_failed_growth(size: usize, error: &io::Error) -> ! {
 impl<T: FromZeros> Column<T> {
     /// Creates an empty column and starts its background thread.
     pub(crate) fn new() -> io::Result<Self> {
-        let mut column = Self { prefaulter: Some(Prefaulter::start()?), ..Self::new_sparse()? };
+        let column = Self { prefaulter: Some(Prefaulter::start()?), ..Self::new_sparse()? };
         column.mapping.advise_huge_pages();
-        column.commit_bytes(add_lead_bytes(0))?;
+
         Ok(column)
     }
 
@@ -149,7 +149,7 @@ impl<T: FromZeros> Column<T> {
     fn request_memory(&mut self, used_bytes: usize) {
         let size = add_lead_bytes(used_bytes);
         self.commit_bytes(size).unwrap_or_else(|error| report_failed_growth(size, &error));
-        self.next_request_bytes = used_bytes + HUGE_PAGE_BYTES;
+        self.next_request_bytes = (used_bytes + HUGE_PAGE_BYTES).min(used_bytes.midpoint(size));
     }
 }
 

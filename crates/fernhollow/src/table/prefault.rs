@@ -15,9 +15,11 @@ const MAX_LEAD_BYTES: usize = 16 * HUGE_PAGE_BYTES;
 /// The lead hides a start of the thread.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Returns the size that should be committed while `used_bytes` are in use.
+/// Returns the size that should be committed while `used_bytes` are in use. A small table at most triples, because a
+/// node may have hundreds of ledgers.
 pub(super) fn add_lead_bytes(used_bytes: usize) -> usize {
-    used_bytes.saturating_add((used_bytes / 4).clamp(MIN_LEAD_BYTES, MAX_LEAD_BYTES))
+    let lead_bytes = (used_bytes / 4).clamp(MIN_LEAD_BYTES, MAX_LEAD_BYTES);
+    used_bytes.saturating_add(lead_bytes.min(used_bytes.saturating_mul(2)))
 }
 
 /// Passes requests to a thread, which exists only while a table grows.
