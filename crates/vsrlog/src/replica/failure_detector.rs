@@ -19,10 +19,12 @@ use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
 use crate::runtime::{LoopTask, LoopWaker};
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(20);
+/// Bounds a node's probes to 200 a second. Probing 32 peers every 20 ms took half of two cores (`journal/scaling.md`).
+const PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(5);
 /// Silence is counted in probes and not in time, so a pause of this node is not taken for one of the others.
 const MIN_TIMEOUT_PROBE_COUNT: u32 = 4;
-/// A raised timeout halves after a minute without a suspicion.
+/// A raised timeout halves after this many probes without a suspicion, which take a minute with few peers.
 const DECAY_PROBE_COUNT: u32 = 3_000;
 const MAX_ELECTION_COUNT: usize = 128;
 /// A group that has found no primary in this time, as without a quorum, no longer counts as electing.
@@ -52,6 +54,14 @@ impl CrashSignal {
     }
 }
 
+fn compute_probe_interval(peer_count: usize) -> Duration {
+    MIN_PROBE_INTERVAL.max(PROBE_INTERVAL_PER_PEER * peer_count as u32)
+}
+
+fn count_probes(duration: Duration, interval: Duration) -> u32 {
+    duration.div_duration_f64(interval) as u32
+}
+
 /// What the probes have shown about one node.
 struct PeerMonitor {
     /// The last result of [`NodeTransport::probe_peer`].
@@ -72,7 +82,7 @@ impl PeerMonitor {
             silent_probe_count: 0,
             stable_probe_count: 0,
             timeout_probe_count: MIN_TIMEOUT_PROBE_COUNT,
-            max_timeout_probe_count: max_timeout.div_duration_f64(PROBE_INTERVAL) as u32,
+            max_timeout_probe_count: count_probes(max_timeout, MIN_PROBE_INTERVAL),
             is_suspected: true,
         }
     }
@@ -162,11 +172,14 @@ impl LoopTask for FailureDetector {
         let (groups, now) =
             (self.groups.lock().unwrap_or_else(PoisonError::into_inner), Instant::now());
         if self.crash_signal.is_raised.swap(false, Ordering::SeqCst) || now >= self.probe_time {
-            self.probe_time = now + PROBE_INTERVAL;
-            for peer in self.transport.list_connected_peers() {
+            let connected_peers = self.transport.list_connected_peers();
+            let interval = compute_probe_interval(connected_peers.len());
+            self.probe_time = now + interval;
+            for peer in connected_peers {
                 self.peers.entry(peer).or_insert_with(|| PeerMonitor::new(self.max_timeout));
             }
             for (peer, monitor) in &mut self.peers {
+                monitor.max_timeout_probe_count = count_probes(self.max_timeout, interval);
                 if monitor.record_probe(self.transport.probe_peer(*peer)) {
                     self.elections.waiting.extend(groups.keys().map(|&group_id| (group_id, *peer)));
                     let _ = self.failure_log.try_send(*peer);
@@ -202,7 +215,7 @@ mod tests {
 
     #[test]
     fn wrong_suspicions_raise_the_timeout_to_its_limit_and_it_decays() {
-        let monitor = &mut PeerMonitor::new(PROBE_INTERVAL * 20);
+        let monitor = &mut PeerMonitor::new(MIN_PROBE_INTERVAL * 20);
         assert!(!monitor.record_probe(None));
         assert_eq!([(); 5].map(|()| count_probes_to_suspicion(monitor)), [4, 8, 16, 20, 20]);
 
@@ -219,7 +232,7 @@ mod tests {
 
     #[test]
     fn closed_connection_is_a_failure_at_once_and_no_wrong_suspicion() {
-        let monitor = &mut PeerMonitor::new(PROBE_INTERVAL * 20);
+        let monitor = &mut PeerMonitor::new(MIN_PROBE_INTERVAL * 20);
         assert_eq!(
             [Some(1), None, None].map(|count| monitor.record_probe(count)),
             [false, true, false]
