@@ -20,6 +20,8 @@ const MAX_LISTED_COUNT: usize = 64;
 const STARTUP_REPORT_COUNT: usize = 16;
 /// The reports within which a change of the traffic reaches all nodes' meters, whose intervals start at different times.
 const STEADY_REPORT_COUNT: usize = 6;
+/// Halves a value in the 86,400 reports of a day.
+const PEAK_DECAY: f64 = 0.999_992;
 
 /// Returns the difference from a node's `load` that is treated as noise. A light load is noisier, and not worth a move.
 pub(crate) fn compute_tolerance(load: f64) -> f64 {
@@ -70,6 +72,8 @@ pub struct LoadReport {
     pub other_load: u64,
     /// Whether the total has stayed the same for long enough to be compared with those of other nodes.
     pub is_steady: bool,
+    /// The highest total, of which half is forgotten each day.
+    pub peak_load: u64,
 }
 
 impl LoadReport {
@@ -84,6 +88,7 @@ impl LoadReport {
 pub struct LoadReporter {
     /// The totals of the latest reports, the latest first.
     totals: VecDeque<u64>,
+    peak_load: f64,
 }
 
 impl LoadReporter {
@@ -94,6 +99,7 @@ impl LoadReporter {
         mut loads: Vec<(ClusterId, u64)>,
     ) -> LoadReport {
         let total = loads.iter().map(|&(_, load)| load).sum();
+        self.peak_load = (self.peak_load * PEAK_DECAY).max(total as f64);
         self.totals.push_front(total);
         self.totals.truncate(STARTUP_REPORT_COUNT);
         let is_close =
@@ -104,7 +110,13 @@ impl LoadReporter {
         loads.sort_unstable_by_key(|&(_, load)| Reverse(load));
         let other_load =
             loads.drain(MAX_LISTED_COUNT.min(loads.len())..).map(|(_, load)| load).sum();
-        LoadReport { core_count, group_loads: loads.into_iter().collect(), other_load, is_steady }
+        LoadReport {
+            core_count,
+            group_loads: loads.into_iter().collect(),
+            other_load,
+            is_steady,
+            peak_load: self.peak_load as u64,
+        }
     }
 }
 

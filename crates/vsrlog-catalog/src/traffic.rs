@@ -26,6 +26,7 @@ struct NodeTraffic {
     core_count: f64,
     load: f64,
     is_steady: bool,
+    peak_load: f64,
 }
 
 /// The loads of the groups, and of the running nodes.
@@ -58,6 +59,7 @@ impl Traffic {
                     core_count,
                     load: report.other_load as f64,
                     is_steady: report.is_steady,
+                    peak_load: report.peak_load as f64,
                 },
             );
         }
@@ -147,8 +149,19 @@ impl Traffic {
     pub(crate) fn is_harmless(&self, source: NodeId, target: NodeId, load: f64) -> bool {
         let excess_load = load - compute_tolerance(0.0) * FILL_SHARE;
         self.has_room(source, target, load)
+            && !self.was_busier(target, source)
             && (load == 0.0
                 || self.get_utilization(target, excess_load) <= self.get_utilization(source, 0.0))
+    }
+
+    /// Returns whether `other` is quiet now, and `node` was clearly busier than it at their peaks. Otherwise each night would
+    /// undo the moves of the day.
+    fn was_busier(&self, node: NodeId, other: NodeId) -> bool {
+        self.nodes.get(&node).zip(self.nodes.get(&other)).is_some_and(|(node, other)| {
+            let expected_peak = other.peak_load / other.core_count * node.core_count;
+            other.load < other.peak_load / 2.0
+                && node.peak_load > expected_peak + compute_tolerance(expected_peak)
+        })
     }
 
     /// Returns by how much moving `load` lowers the higher utilization of the two nodes, if `source` exceeds the

@@ -46,6 +46,8 @@ impl Planner<'_> {
         for node in self.traffic.list_nodes().into_iter().rev() {
             let mut replicas = node_replicas.remove(&node).unwrap_or_default();
             replicas.retain(|(group, _)| groups.contains_key(&group.route.group_id));
+            let get_load = |group| self.traffic.get_primary_load(group);
+            replicas.sort_by(|a, b| get_load(a.0).total_cmp(&get_load(b.0)));
             if let Some((group, target)) = self.select_handover(&replicas) {
                 self.plan_handover(group, target);
                 groups.remove(&group.route.group_id);
@@ -74,6 +76,7 @@ impl Planner<'_> {
         }))
     }
 
+    /// `replicas` are in ascending order of their loads.
     fn select_move<'a>(
         &self,
         node: NodeId,
@@ -83,7 +86,7 @@ impl Planner<'_> {
             return None;
         }
         let targets = self.traffic.list_nodes();
-        select_best(replicas.iter().filter_map(|&(group, source)| {
+        let plan_move = |&(group, source): &(&'a GroupRecord, &RouteMember)| {
             let load = self.traffic.get_replica_load(group, node);
             let mut targets = targets
                 .iter()
@@ -95,7 +98,11 @@ impl Planner<'_> {
                     .select_target(group, source, usize::MAX, |node| node == target)?;
                 Some((gain, (group, target)))
             })
-        }))
+        };
+        // The busiest replica is the slowest to catch up elsewhere, so the others leave first.
+        let (busiest_replica, other_replicas) = replicas.split_last()?;
+        select_best(other_replicas.iter().filter_map(plan_move))
+            .or_else(|| Some(plan_move(busiest_replica)?.1))
     }
 
     /// Moves at most one replica from each node, starting with the one that has the most.

@@ -82,6 +82,16 @@ fn group_that_exceeds_a_node_gets_its_nodes_to_itself() {
     let limit = 1.5 * highest_load / (3.5 * world.group_loads.values().sum::<f64>() / 12.0);
     assert!(world.find_highest_load() < limit * 1.05, "{limit}: {:?}", world.list_relative_loads());
 
+    let (group_loads, move_count) = (std::mem::take(&mut world.group_loads), world.move_count);
+    world.run_for(Duration::from_secs(60));
+    world.group_loads = group_loads;
+    assert!(
+        world.find_highest_load() < limit * 1.05,
+        "{} moves while idle",
+        world.move_count - move_count
+    );
+    world.run_until_balanced();
+
     world.create_group("new", 3);
     world.run_until_converged();
     let loads = world.list_relative_loads();

@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use vsrlog_catalog::{Action, GroupRecord, LoadMeter, LocalState, Reconciler, StoredReplica};
 use vsrlog_core::FatalError;
+use vsrlog_format::message::ViewChangeReason;
 use vsrlog_format::quorum::Membership;
 use vsrlog_format::types::ClusterId;
 
@@ -25,6 +26,8 @@ const RECONCILE_INTERVAL: Duration = Duration::from_millis(250);
 /// The delay after an action that the node's records may not show yet.
 const REPETITION_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// A preferred primary that has given up its role for being slow would usually give it up again within this time.
+const SLOW_PRIMARY_DELAY: Duration = Duration::from_secs(30);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// What the supervisor has of one group.
@@ -304,6 +307,15 @@ impl Supervisor {
                 node_status.unready_replicas.push((group.route.name.clone(), reason));
             }
         }
+        let has_replaced_slow_primary = status.as_ref().is_some_and(|status| {
+            use ViewChangeReason::{
+                PrimaryDegraded, PrimaryFlapping, PrimaryImpaired, ReplicationStalled,
+            };
+            matches!(
+                status.view_reason,
+                PrimaryDegraded | PrimaryFlapping | PrimaryImpaired | ReplicationStalled
+            )
+        });
         let local = match status {
             Some(status) if status.is_serving => LocalState::Primary {
                 membership: status.membership,
@@ -330,7 +342,11 @@ impl Supervisor {
         };
         let delayed_action = delayed_action.filter(|(other, _)| *other == action);
         let request_time = delayed_action.map_or(now, |(_, time)| time);
-        if now < request_time + action.get_delay() {
+        let delay = match action {
+            Action::HandOver(_) if has_replaced_slow_primary => SLOW_PRIMARY_DELAY,
+            _ => action.get_delay(),
+        };
+        if now < request_time + delay {
             slot.delayed_action = Some((action, request_time));
             return;
         } else if matches!(action, Action::Report(_) | Action::ChangeMembers) {
