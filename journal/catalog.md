@@ -69,4 +69,3 @@ groups on 100 nodes is the limit** for prompt changes. An index by node and a se
 
 [A later change](catalog-recovery.md) added deletion by epochs, growth, rebuilds, imports and two zones.
 
-- The catalog balances counts. Heartbeats could carry the load and the size of the largest groups.

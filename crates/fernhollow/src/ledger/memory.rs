@@ -269,3 +269,25 @@ impl MemoryUse {
         (budget, CacheLimits { max_retained_record_count, ..shares })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use vsrlog::StateMachine;
+
+    use super::*;
+    use crate::Ledger;
+
+    #[test]
+    fn ledgers_divide_their_caches_and_keep_their_limits_for_state() {
+        let memory = SharedMemory::default();
+        let create_ledger = || Ledger::new().unwrap().with_shared_memory(&memory);
+        let fit_ledger = |ledger: &mut Ledger| {
+            (ledger.fit_memory(1 << 30), ledger.history.get_cache_limits().record_count)
+        };
+        let (budget, record_count) = fit_ledger(&mut Ledger::new().unwrap());
+        let (mut ledger, other_ledgers) = (create_ledger(), [(); 3].map(|()| create_ledger()));
+        assert_eq!(fit_ledger(&mut ledger), (budget, record_count / 4));
+        drop(other_ledgers);
+        assert_eq!(fit_ledger(&mut ledger), (budget, record_count));
+    }
+}

@@ -20,7 +20,7 @@ use super::protocol_runner::ProtocolRunner;
 use crate::runtime::{LoopTask, LoopWaker};
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(20);
-/// Bounds a node's probes to 200 a second. Probing 32 peers every 20 ms took half of two cores (`journal/scaling.md`).
+/// Bounds a node's probes to 200 a second. Each costs two packets, and balancing gives a node 10 to 25 peers (`journal/scaling.md`).
 const PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(5);
 /// Silence is counted in probes and not in time, so a pause of this node is not taken for one of the others.
 const MIN_TIMEOUT_PROBE_COUNT: u32 = 4;
