@@ -48,12 +48,12 @@ def test_grant_limits_a_client_and_appears_in_the_audit_log(ledger_cluster, ledg
 def test_export_ends_with_its_last_op(ledger):
     ops = [ledger.create_transfers([build_transfer(amount)]).op for amount in (5, 6, 7)]
     export = ledger.export_transfers(1, last_op=ops[1])
-    assert [exported.amount for exported in export] == [5, 6]
+    assert [exported.transfer.amount for exported in export] == [5, 6]
     assert (export.next_batch(), export.position.op) == ([], ops[1] + 1)
-    assert [buffer.op for buffer in ledger.export_buffers(1, last_op=ops[0])] == ops[:1]
+    assert [buffer.last_op for buffer in ledger.export_buffers(1, last_op=ops[0])] == ops[:1]
 
     async def list_amounts():
         export = ledger.nonblocking.export_transfers(ops[1], last_op=ops[2])
-        return [exported.amount async for exported in export]
+        return [exported.transfer.amount async for exported in export]
 
     assert asyncio.run(list_amounts()) == [6, 7]
