@@ -191,7 +191,9 @@ fn subscription_is_a_stream_that_continues_after_a_timeout() {
 async fn read_is_repeated_after_it_was_not_polled_for_its_whole_timeout() {
     let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
     let client = cluster.connect_client().await.unwrap();
-    let (op, timeout) = (client.submit("").await.unwrap().op, std::time::Duration::from_secs(5));
+    // The `Digest` entry of the reply has committed too.
+    let op = client.submit("").await.unwrap().op + 1;
+    let timeout = std::time::Duration::from_secs(5);
     let mut read = std::pin::pin!(client.with_timeout(timeout).read_at(None, op + 1, ""));
     assert!(tokio::time::timeout(Default::default(), &mut read).await.is_err());
     tokio::time::sleep(timeout).await;
