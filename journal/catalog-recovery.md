@@ -48,3 +48,5 @@ The first primary is now the preferred one, which also saves a handover. Shorten
 |---|---|
 | Planted bugs (`planted-bugs/catalog-*`) | 18 of 18 are caught. A former one, which moved a group to a node with an unconfirmed tombstone, is harmless now that the epoch decides, and was deleted. |
 | The reproduction `groups-4` for 120 s: five nodes, six groups of one to three replicas, and 66 kills during about 110 moves | All 1,761 confirmed records were present once and in order, and no move or directory was left over. |
+| The same for 150 s with another seed, the shared journal and result digests: 131 kills | Likewise, with 1,932 records. |
+| 2,000 seeds of random faults with groups of three, and 2,000 with one, two, three and five replicas | All passed, with 37,131 moves and 11,266 cancelled moves. |
