@@ -108,7 +108,7 @@ These are single runs on a dedicated 32-vCPU machine with a million accounts, sh
 ## What stands in the way
 
 These single runs of `eeb1316b` had 40 million accounts unless the scenario says otherwise, and their data in memory except for `light_loss`. Two ran at a time, on 14 and on 18 shared cores, so **their percentiles are
-too high, and prove no miss.** An event trace gave the phases.
+too high, and prove no miss.** An event trace gave the phases, and commit `dfb7bc3f` has its scripts.
 
 | Scenario | Result | Cause |
 |---|---|---|
