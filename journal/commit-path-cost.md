@@ -71,6 +71,7 @@ These were not built:
 | Forwarding a body while it arrives | The client's copies already take the forwarded bodies off the critical path. |
 
 Together with the shorter route, prototypes of the first three gained 0.35 ms without recovery or rollback, so they remain the only known way to 5.5 ms besides a faster write.
+The first was [built later](prewrites.md), without a new format.
 
 ## Many small clients
 

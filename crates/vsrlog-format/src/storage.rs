@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use crate::chunk::CheckpointDescriptor;
 use crate::digest::ResultRecord;
-use crate::entry::{EntryRange, LogHead};
+use crate::entry::{Body, EntryRange, LogHead};
 use crate::history::ViewHistory;
 use crate::legacy_results::StoredReplyMark;
 use crate::message::BootRecord;
@@ -130,6 +130,9 @@ pub enum WriteOperation {
         /// An op that is committed; at most the last op of `entries`.
         commit: OpNumber,
     },
+    /// Announces the probable body of the next appended entry, which storage may write in advance. It changes nothing
+    /// that a read or a recovery returns, so storage may also complete it without a write.
+    Prewrite(Body),
     /// Stores intact copies of damaged entries. The head of the log does not change.
     /// Entries that have been trimmed meanwhile are ignored.
     Repair(EntryRange),

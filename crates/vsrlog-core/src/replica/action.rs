@@ -268,6 +268,8 @@ define_trace_events! {
     ReplacedClientCopy,
     /// A backup joined a header from the primary to a body from the client.
     JoinedBackupCopy,
+    /// A backup wrote a body before it had the header.
+    PrewroteBody,
     /// The primary admitted a client's copy before the entry point had forwarded the request.
     AdmittedAnnouncedRequest,
     /// A request followed its announcement too late for its copies to be of use.

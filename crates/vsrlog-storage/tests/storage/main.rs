@@ -14,6 +14,7 @@ mod journal;
 mod linked_segments;
 mod memory_disk;
 mod model;
+mod prewrites;
 mod read_errors;
 mod read_write;
 mod space;

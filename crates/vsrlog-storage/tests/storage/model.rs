@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use vsrlog_format::entry::{Entry, EntryRange};
+use vsrlog_format::entry::{Body, Entry, EntryRange};
 use vsrlog_format::storage::{DurableState, WriteCommand, WriteOperation};
 use vsrlog_format::types::{OpNumber, View};
 use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk, WriteFault};
@@ -50,6 +50,7 @@ struct Model {
     /// The highest commit that was ever issued.
     committed_log: Vec<Entry>,
     has_checkpoints: bool,
+    has_prewrites: bool,
     /// The last value that the writer reported.
     trimmed_op: OpNumber,
 }
@@ -138,10 +139,25 @@ impl Model {
         branch.clone()
     }
 
+    /// Prewrites the body that the next append begins with, or another one.
+    fn prewrite_body(&mut self, storage: &mut Storage) -> Result<(), StorageError> {
+        let Some(command) = self.queue.front().filter(|_| self.has_prewrites) else {
+            return Ok(());
+        };
+        let bytes = match &command.operation {
+            WriteOperation::Append { entries, .. } if self.rng.u8(..4) > 0 => {
+                entries[0].get_body().to_vec()
+            }
+            _ => create_bytes(self.rng.u64(..), self.rng.usize(..20_000)),
+        };
+        write_operation(&mut storage.writer, WriteOperation::Prewrite(Body::new(bytes)))
+    }
+
     fn run_step(&mut self, storage: &mut Storage, disk: &MemoryDisk) -> Result<(), StorageError> {
         match self.rng.u8(..20) {
             0..9 => self.issue_command(),
             9..15 => {
+                self.prewrite_body(storage)?;
                 let first_id = self.next_id + 1 - self.queue.len() as u64;
                 let completed_id = storage.writer.write_batch(&mut self.queue)?;
                 self.snapshots.drain(..completed_id.map_or(0, |id| id + 1 - first_id) as usize);
@@ -252,13 +268,14 @@ impl Model {
 }
 
 fn run_seed(seed: u64, faults: Faults) {
-    run_seed_with(seed, faults, |_, _, _| {});
+    run_seed_with(seed, faults, false, |_, _, _| {});
 }
 
 /// Calls `prepare_restart` after the faults of each round.
 fn run_seed_with(
     seed: u64,
     faults: Faults,
+    has_prewrites: bool,
     prepare_restart: fn(&Arc<MemoryDisk>, &StorageOptions, &mut Rng),
 ) {
     let mut rng = Rng::with_seed(seed);
@@ -281,6 +298,7 @@ fn run_seed_with(
         next_id: 0,
         committed_log: Vec::new(),
         has_checkpoints: rng.u8(..4) > 0,
+        has_prewrites,
         trimmed_op: OpNumber(0),
     };
     let mut old_copy = MemoryDisk::clone(&disk);
@@ -389,11 +407,17 @@ fn arbitrary_faults_never_yield_a_wrong_entry_or_a_failed_open() {
     run_seeds(|seed| run_seed(seed, Faults::Arbitrary));
 }
 
+#[test]
+fn prewrites_change_no_result_of_any_fault() {
+    let fault_kinds = [Faults::Crashes, Faults::SyncedDamage, Faults::Arbitrary];
+    run_seeds(|seed| run_seed_with(seed, fault_kinds[seed as usize % 3], true, |_, _, _| {}));
+}
+
 /// `open` cannot report what its own writes damage, so the model checks the following boot.
 #[test]
 fn misdirected_writes_of_open_never_yield_a_wrong_entry_or_a_failed_open() {
     run_seeds(|seed| {
-        run_seed_with(seed, Faults::Arbitrary, |disk, options, rng| {
+        run_seed_with(seed, Faults::Arbitrary, false, |disk, options, rng| {
             let probabilities = FaultProbabilities { misdirected_write: 0.2, ..Default::default() };
             disk.set_fault_probabilities(probabilities);
             open_with_crashes(disk, options, rng);

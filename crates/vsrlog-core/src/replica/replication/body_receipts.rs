@@ -125,6 +125,7 @@ impl BodyDistribution {
                     Payload::BodyReceipt(receipt),
                 );
             }
+            self.prewrites.record_body(context, entry_point, &fields, &body);
             self.bodies.store_body(context, actions, entry_point, &fields, body);
         }
     }

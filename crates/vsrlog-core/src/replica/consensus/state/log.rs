@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
 use vsrlog_checkpoint::checkpoint::CheckpointDescriptor;
-use vsrlog_format::entry::{Entry, EntryRange, LogHead};
+use vsrlog_format::entry::{Body, Entry, EntryRange, LogHead};
 use vsrlog_format::history::ViewHistory;
 use vsrlog_format::load::LoadMeter;
 use vsrlog_format::quorum::Membership;
@@ -31,6 +31,7 @@ enum PendingWrite {
     Append { last_op: OpNumber, bytes: usize },
     Repair { first_op: OpNumber, last_op: OpNumber },
     Checkpoint(CheckpointDescriptor),
+    Prewrite,
 }
 
 /// The user of a read. Each has at most one read in flight.
@@ -383,6 +384,15 @@ impl Log {
         has_copies
     }
 
+    /// Writes `body` at the end of the log, unless that would divide a group commit. Returns whether it does.
+    pub(in crate::replica) fn prewrite_body(&mut self, body: Body, actions: &mut Actions) -> bool {
+        let is_issued = self.pending_writes.len() <= 1;
+        if is_issued {
+            self.issue_write(WriteOperation::Prewrite(body), PendingWrite::Prewrite, actions);
+        }
+        is_issued
+    }
+
     fn issue_write(
         &mut self,
         operation: WriteOperation,
@@ -418,7 +428,7 @@ impl Log {
                     self.damaged_ops.remove(first_op.0..=last_op.0);
                     self.missing_ops.remove(first_op.0..=last_op.0);
                 }
-                PendingWrite::Repair { .. } => {}
+                PendingWrite::Repair { .. } | PendingWrite::Prewrite => {}
                 PendingWrite::Checkpoint(checkpoint) => {
                     self.checkpoint = checkpoint;
                     self.pending_checkpoint_count -= 1;
