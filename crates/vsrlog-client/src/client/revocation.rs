@@ -14,7 +14,7 @@ fn report_malformed(reply: &Reply, execution: Execution) -> ClientError {
 
 impl Client {
     /// Revokes a key for ever, and returns the op from which it is revoked at the latest. It needs the operator's role, and is
-    /// safe to repeat. [`Certificate::to_revocation`](crate::certificates::Certificate::to_revocation) creates the argument.
+    /// safe to repeat. `Certificate::to_revocation` creates the argument.
     ///
     /// No request that the key sends afterwards executes, and it reads nothing of a later op. Each replica closes the key's
     /// connections once it has applied that op.

@@ -8,7 +8,7 @@
 //! 1. A write reaches its file only once it is durable in the journal.
 //! 2. A directory has a durable *marker* before its first entry, and loses it only once its files are synced. Whoever
 //!    opens a directory with a marker first replays its entries, so none is used without them.
-//! 3. A file with entries changes only through the journal. Any other change first ends the marker's [lease].
+//! 3. A file with entries changes only through the journal. Any other change first ends the marker's lease.
 //! 4. After an error the journal takes no more writes and frees none, and the directories write directly.
 //! 5. A directory whose entries may be lost is marked empty, and recovers from its peers.
 //!
