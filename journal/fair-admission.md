@@ -90,7 +90,24 @@ On an idle 32-vCPU machine, with three replicas in memory, 32 floods raised the 
 |---|---|
 | While a checkpoint was overdue, the primary paced all requests in order of arrival. | It holds a bulk request, as it does for stored data. Light ones pass, up to half of the released bytes. |
 | The 1,024 shards of the holds fill evenly, so all doubled within a few batches. The apply thread then cleared pages for up to 35 ms at a time. | Each shard doubles at its own load, from 5/8 to 1. The same applies to references. |
-| After the disks became 400 times slower, the base latency rose by a sixteenth per sample, and a load of 7.5 MB/s kept a growing backlog. | The base rises with a time constant of 250 ms, and a long round trip grows the window by up to a half. |
+| After the disks became 400 times slower, the base latency rose by a sixteenth per sample, and a load of 7.5 MB/s kept a growing backlog. | The base rises with a time constant of 250 ms if that is faster, and a long round trip grows the window by up to a half. |
 
 Growth by half of the latency's distance to its target failed `entry_point_forwards_one_window_and_keeps_room_for_another_client`. Growth by a round trip's share of 250 ms
 delayed a small request by 71 ms instead of at most 60. Both overshoot.
+
+One run each on that machine, without link-time optimization, with the regular p99 in ms. The gains were not measured separately. This build lacked the base's minimum rise of a sixteenth per sample.
+It was restored unmeasured, because a run of `million` (12 s, in memory) had a p99 of 15 ms, without a control.
+
+| Neighbor | Before | Now | Alone | Transfers/s now |
+|---|---|---|---|---|
+| 32 floods, in memory | 38 | 19 | 1.8 | 9.0 million |
+| The same with a target delay of 1 ms and a threefold decrease | | 11 | 1.8 | 7.7 million |
+| The same, and a third of the minimum window | | 12 | 1.6 | 6.3 million |
+| 32 floods, on disk | 21 | 18 | 4.6 | 7.2 million |
+| Holds, one replica | 66 | 12 | 1.4 | 1.0 million |
+
+No variant adds at most 5 ms, and the tighter ones were not adopted, because they cost 15 to 30% of the capacity. A full batch of holds takes about 8 ms, so that bound needs batches that are applied in parts.
+
+In the same session, `old_retries` (25 s), `link_saturation` (30 s) and `overload` (20 s) met their bounds. `failover_slow_disks` had a maximum of 733 ms instead of 400.
+`many_clients_failover` (15 s) served 91% of its rate and had not recovered at its end; the cause is unknown. With 16 million transfers/s offered and timeouts of 100 ms, 7.75 million/s were answered in time, which is 88% of the
+floods' rate and 92% of the executed ones. At 80 million/s the generator's four threads were the limit: its calls took up to 0.7 s, and only 1.1 million/s were answered.

@@ -62,3 +62,6 @@ A third run, with the final budget at a load average of 146, had a p99 of 667 ms
 On an idle 32-vCPU machine, eight such sessions raised the regular p99 from 4.6 to 67 ms in memory, at 129,000 ids/s. On its disk they raised it from 5.1 to 33 ms, at 12,000 ids/s.
 A profile showed two causes. Jobs that share the disk end together, so their requests reached the apply thread without a gap. And a third of that thread's time for them went to the search of each id in memory, one cache miss after another.
 Two jobs of scattered ids now run at a time, and the search overlaps its misses.
+
+With these changes and [the new read budget](read-budget.md#fast-reads-raise-the-limit), the p99 was 30 ms at 213,000 ids/s in memory, and 36 ms at 28,000 ids/s on the disk. One job at a time gave 41 ms at 231,000 ids/s.
+Each is one run. The remaining delay was not isolated. Each such batch still takes several passes on the apply thread.

@@ -51,8 +51,21 @@ pub enum Action {
     Stop(FatalError),
     /// The replica has entered a view. For logs; it needs no handling.
     ReportViewChange(ViewChangeReport),
+    /// The executor has answered requests of this entry point. For metrics; it needs no handling.
+    ReportAnswers(Vec<AnsweredRequest>),
     /// An infrequent branch was taken. For logs and coverage reports; it needs no handling.
     Trace(TraceEvent),
+}
+
+/// A request of [`Action::ReportAnswers`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AnsweredRequest {
+    /// Where its last copy came from.
+    pub connection: ConnectionId,
+    /// The size of its entry's body.
+    pub body_size: u32,
+    /// The time since its arrival.
+    pub latency: std::time::Duration,
 }
 
 /// Why a replica cannot continue.

@@ -20,7 +20,7 @@ use vsrlog_transport::{ConnectionError, ReplicaEvent};
 
 use super::ReplicaError;
 use super::activity::{Activity, round_up_to_slot};
-use super::metrics::Latencies;
+use super::metrics::{ClientMetrics, Latencies};
 use crate::runtime::{LoopWaker, timeout_at};
 use crate::stages::StageRecorder;
 
@@ -33,6 +33,7 @@ const QUIET_POLL_SLOT: Duration = Duration::from_millis(100);
 pub(super) struct Lifecycle {
     pub(super) replica: ReplicaId,
     pub(super) latencies: Latencies,
+    pub(super) client_metrics: ClientMetrics,
     pub(super) stages: StageRecorder,
     /// Names the group in the log of a node with many.
     pub(super) span: tracing::Span,
@@ -66,6 +67,7 @@ impl Lifecycle {
         Self {
             replica,
             latencies: Latencies::default(),
+            client_metrics: ClientMetrics::default(),
             stages: StageRecorder::new(replica),
             span: tracing::Span::none(),
             data_directory,

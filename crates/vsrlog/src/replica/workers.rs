@@ -126,6 +126,7 @@ pub(super) fn start_workers(
         member_nodes,
         clients,
         query_queues: Default::default(),
+        client_meter: Default::default(),
         role_publisher,
         record_file: core.record_file,
         writes,

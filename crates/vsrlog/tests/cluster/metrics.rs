@@ -41,7 +41,7 @@ async fn histograms_count_calls_until_the_replica_is_dropped() {
     let registry = create_registry(&cluster);
     let get_count =
         |name| sum_samples(&registry, &format!("vsrlog_{name}_duration_seconds_count")).0;
-    let names = ["commit", "sync", "apply", "read"];
+    let names = ["commit", "sync", "apply", "read", "client_request"];
     let initial_counts = names.map(get_count);
     for _ in 0..50 {
         let position = log.append("record").await.unwrap();
@@ -52,6 +52,8 @@ async fn histograms_count_calls_until_the_replica_is_dropped() {
         assert!(get_count(name) >= initial_count + 40.0, "{name}: {}", get_count(name));
         assert!(sum_samples(&registry, &format!("vsrlog_{name}_duration_seconds_sum")).0 > 0.0);
     }
+    assert!(sum_samples(&registry, "vsrlog_client_request_bytes_total").0 >= 40.0 * 6.0);
+    assert!(sum_samples(&registry, "vsrlog_client_queries_total").0 >= 50.0);
     assert_eq!(sum_samples(&registry, "vsrlog_ready").1, 3);
     cluster.stop_primary().unwrap();
     assert_eq!(sum_samples(&registry, "vsrlog_ready").1, 2);

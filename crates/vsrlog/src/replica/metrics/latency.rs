@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use vsrlog_core::LogProgress;
 use vsrlog_format::types::{OpNumber, View};
@@ -34,11 +34,12 @@ impl Latencies {
             ("read_duration_seconds", "The time that a read waits for the state machine and runs in it", &self.read),
         ];
         histograms.into_iter().try_for_each(|(name, help, histogram)| {
-            let buckets = histogram.list_buckets();
-            let count = buckets.iter().map(|(_, count)| count).sum();
-            let sum_s = histogram.sum_us.load(Ordering::Relaxed) as f64 / 1e6;
-            (encoder.encode_descriptor(name, help, None, MetricType::Histogram)?)
-                .encode_histogram::<NoLabelSet>(sum_s, count, &buckets, None)
+            histogram.encode_buckets(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                MetricType::Histogram,
+            )?)
         })
     }
 }
@@ -61,6 +62,13 @@ impl Histogram {
         let index = BUCKET_BOUNDS_US.partition_point(|&bound_us| bound_us < duration_us);
         self.counts[index].fetch_add(sample_count, Ordering::Relaxed);
         self.sum_us.fetch_add(duration_us.saturating_mul(sample_count), Ordering::Relaxed);
+    }
+
+    pub(super) fn encode_buckets(&self, mut encoder: MetricEncoder<'_>) -> fmt::Result {
+        let buckets = self.list_buckets();
+        let count = buckets.iter().map(|(_, count)| count).sum();
+        let sum_s = self.sum_us.load(Ordering::Relaxed) as f64 / 1e6;
+        encoder.encode_histogram::<NoLabelSet>(sum_s, count, &buckets, None)
     }
 
     /// Returns each bucket's upper bound in seconds, and its own count.

@@ -1,5 +1,6 @@
-//! A replica's Prometheus metrics. All but the latencies are computed from its status at each scrape.
+//! A replica's Prometheus metrics. All but the latencies and the clients' traffic are computed from its status at each scrape.
 
+mod clients;
 mod latency;
 mod status;
 
@@ -13,6 +14,7 @@ use prometheus_client::registry::Registry;
 use vsrlog_core::{ReplicaStatus, WaitReason};
 use vsrlog_transport::Counters;
 
+pub(super) use self::clients::{ClientMeter, ClientMetrics};
 pub(super) use self::latency::{CommitTimer, Latencies};
 use super::Replica;
 use super::lifecycle::Lifecycle;
@@ -56,6 +58,7 @@ impl Collector for ReplicaCollector {
         status::encode_status(&mut encoder, &replica.get_status(), outvoted_peer_count)?;
         status::encode_transport(&mut encoder, &replica.transport_counters.get_statistics())?;
         status::encode_link_losses(&mut encoder, &replica.transport_counters.list_link_losses())?;
+        replica.lifecycle.client_metrics.encode_metrics(&mut encoder)?;
         replica.lifecycle.latencies.encode_metrics(&mut encoder)
     }
 }
