@@ -92,6 +92,7 @@ These single, shortened runs followed on the calm machine, with 40 million accou
 | A lone transfer to six replicas, twice | **1.77, 1.80** | 2.75, 2.63 | | |
 
 The lone requests had 0.71 and 0.98 ms on another machine. They get no prewrite, and no older build ran beside them, so a slower disk and a regression cannot be told apart.
+On a busy machine, three alternating pairs on disk had medians of 1.4 to 2.0 ms for an append against 1.3 to 1.5 with `fc37dc14`, and 1.8 to 3.2 for a transfer against 1.7 to 2.8. Those ranges overlap, and the older client was a debug build.
 
 ## What stands in the way
 
