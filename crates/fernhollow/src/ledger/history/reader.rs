@@ -24,7 +24,7 @@ struct JobSlots(Sender<()>, Receiver<()>);
 
 impl Default for JobSlots {
     fn default() -> Self {
-        let (sender, receiver) = bounded(std::env::var("LANES").map_or(MAX_SCATTERED_JOB_COUNT, |v| v.parse().unwrap()));
+        let (sender, receiver) = bounded(MAX_SCATTERED_JOB_COUNT);
         Self(sender, receiver)
     }
 }
