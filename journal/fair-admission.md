@@ -111,3 +111,4 @@ No variant adds at most 5 ms, and the tighter ones were not adopted, because the
 In the same session, `old_retries` (25 s), `link_saturation` (30 s) and `overload` (20 s) met their bounds. `failover_slow_disks` had a maximum of 733 ms instead of 400.
 `many_clients_failover` (15 s) served 91% of its rate and had not recovered at its end; the cause is unknown. With 16 million transfers/s offered and timeouts of 100 ms, 7.75 million/s were answered in time, which is 88% of the
 floods' rate and 92% of the executed ones. At 80 million/s the generator's four threads were the limit: its calls took up to 0.7 s, and only 1.1 million/s were answered.
+Commit `0529694c` has the scripts of these runs, and the switches of the tighter variants.
