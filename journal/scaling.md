@@ -35,7 +35,7 @@ Rates are in thousands of transfers/s. The baseline is the mean of the eight dep
 
 The latencies are those of the median second. In the three later runs, the 48 nodes did not sustain even the warm-up: the busiest groups fell a minute behind, and their clients refused 11,289, 36,932 and 26,301 requests for lack of memory, so `bench` failed.
 The second set lacked AVX-512, and in the third a tenth of the nodes lost 0.5 to 1 core to steal time. The builds differ too, and no run separates the two causes, so **a regression after the first run is not excluded.**
-The first build was `7848c18a` with balancing, but without its three predecessors. The small deployments of the first set were not offered more than 1,040,000/s in a run that finished.
+The first build was `f8a10a77` with the harness, the balancer and the catalog of `7848c18a`, and so preceded result digests. The small deployments of the first set were not offered more than 1,040,000/s in a run that finished.
 
 ## Where the time goes
 
