@@ -14,6 +14,8 @@ for each transfer and replica. The first two seconds, before any checkpoint, had
 | 6,000,000 | 5,970,000 | 7.5, 124 | 1,030 to 1,040 | 6.3 | 78 to 81 | |
 | 8,000,000 | 6,000,000 | 1,061, 7,316 | 940 to 1,120 | 6.7 | 81 | Another machine, with steal time |
 | 8,000,000 | 4,270,000 | 8,749, 15,335 | 1,110 to 1,270 | 5.5 | 77 to 78 | The first run after the machine's start |
+| 8,000,000 | **6,570,000** | 614, 6,226 | 990 to 1,060 | 7.0 | 79 to 81 | After the changes below, on a third machine, with VAES; 6 s |
+| 8,000,000 | 6,000,000 | 879, 3,136 | 1,050 to 1,110 | 6.6 | 107 to 114 | The same with an interval of 1 GiB, which zero-fills more files of the log |
 
 | Thread, in the first row | ns | Largest parts |
 |---|---|---|
@@ -25,7 +27,8 @@ for each transfer and replica. The first two seconds, before any checkpoint, had
 | Chunk and log writers | 78 | |
 
 **The limit is processor time, and no longer a serial stage.** At 1,030 ns, eight full cores allow 7,800,000 transfers/s. The event loop and the apply thread have
-cores of their own, which they fill to 68 and 78%, so the other six allow about 7,500,000. No function has a tenth of the time.
+cores of their own, which they fill to 68 and 78%, so the other six allow about 7,500,000. No function has more than a tenth of the time.
+The machines differ, so the fourth row shows no gain of the changes. In it, the checkpoint took 329 ns, of which about 140 were in closures and folds that are mostly the passes over the records.
 
 The third row shows a trap of the measurement. The host maps a guest's page at its first use, which cost 190 ns for each transfer, most of it on the one thread that writes chunks.
 The rate alternated between 2,300,000 and 6,000,000 from one second to the next, probably because checkpoints were late. That build also lacked `d072bbf5`. Fill and free the machine's memory before a run.

@@ -44,3 +44,16 @@ consumer that waits on a fast link gets up to seven fetches ahead. Larger replie
 | `ultima_cluster`, with a quarter of the records in flight | 240,000; 281,000 | 48; 45 | 769; 893 | |
 
 The zero-filling follows the rate of the log, and was a fifth of those writes. It now stops with the first link.
+
+These runs of 8 s have the final build, on another such machine.
+
+| System | Records/s | p99 (ms) | Bytes written for each byte |
+|---|---|---|---|
+| vsrlog | 289,000; 303,000 | 226; 235 | 1.08; 1.07 |
+| `ultima_cluster` | 197,000; 306,000 | 100; 34 | 1.00; 1.08 |
+
+**The goal of 1.2 times the peer's rate is not shown.** Both now write each byte once, at about 1 GB/s, which is what this disk takes. Only fewer bytes than the payload could gain more.
+With records of 64 bytes, vsrlog had 3,380,000/s in one run of 4 s, and `ultima_cluster` 881,000 on the first machine. That is 3.8 times, and the goal is five.
+
+**The subscription misses its goal of 1.5 GB/s.** The comparison read 720 to 760 MB/s from the disk and 965 MB/s from memory, where a profile had its own check of the records at about three
+quarters of a core. `examples/benchmark.rs` read 634 MB/s directly after its appends, with all replicas in its process. The limit of that run was not profiled, and the two changes were not timed separately.
