@@ -1,7 +1,7 @@
 //! Carries out the actions of the reconciler. Each may fail or be cancelled at any point, and is then selected again.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::sync::Semaphore;
 use vsrlog_catalog::{
@@ -12,10 +12,14 @@ use vsrlog_format::types::Epoch;
 use vsrlog_storage::ReplicaIdentity;
 
 use super::{CALL_TIMEOUT, NodeContext};
+use crate::Membership;
 use crate::client::{Client, ClientError, reject_answer};
 use crate::deployment::format_group;
 use crate::group_archive::{delete_group_archive, mark_group_archive};
 use crate::replica::{Replica, ReplicaOptions};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const STATUS_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The result of an action that has succeeded.
 pub(super) enum Outcome {
@@ -203,6 +207,19 @@ async fn submit_report(context: &NodeContext, request: Request) -> Result<Outcom
     }
 }
 
+/// Waits while a voter answers with an earlier epoch. Until it has entered that of `membership`, it cannot replace the primary.
+async fn wait_until_epoch_is_known(client: &Client, membership: &Membership) {
+    let (client, deadline) = (client.with_timeout(STATUS_TIMEOUT), Instant::now() + CALL_TIMEOUT);
+    for replica in membership.get_voters().iter() {
+        while Instant::now() < deadline
+            && let Ok(status) = client.get_status(replica).await
+            && status.membership.get_epoch() < membership.get_epoch()
+        {
+            tokio::time::sleep(STATUS_INTERVAL).await;
+        }
+    }
+}
+
 /// Takes steps until none is left. The order of the two reads is part of the safety argument of [`plan_membership_step`].
 async fn change_members(
     context: &NodeContext,
@@ -222,6 +239,7 @@ async fn change_members(
                 client.replace_membership(&membership, members).await?;
             }
             Some(MembershipStep::Report(request)) => {
+                wait_until_epoch_is_known(client, &membership).await;
                 tracing::info!(group = group.route.name, ?request, "reported the members");
                 return submit_report(context, request).await;
             }
