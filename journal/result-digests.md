@@ -31,7 +31,7 @@ The primary logs a result once a quorum has reported it, together with the execu
 | A membership change | No digest follows a `Reconfigure` entry. The new epoch logs it with its own quorum. |
 | A full log | `Digest` entries are exempt from the limits, and a backup whose checkpoint awaits one takes further entries. |
 | Full disks, too little memory, or no digest for a minute | The checkpoint is saved as uncertified, unless it is opposed or another executable has served its requests. A later digest still certifies or refutes it. |
-| A restored or forced cluster | Renumbering changes every checkpoint, so their digests are voided and keep only the executables. Digests of replies stay valid. `--to-op` can cut the log before a digest, so the superblock gets its executables. |
+| A restored or forced cluster | Renumbering changes every checkpoint, so their digests are voided and keep only the executables. Digests of replies stay valid. `--to-op` can cut the log before a digest, so the restore appends one with its executables. |
 | Formats 1 to 4 | A confirmed checkpoint counts as certified, and any other as uncertified. An outvoted one never starts. The stored reply checksum is still compared. Executable records are dropped, because the previous binary cannot open the converted directory. |
 
 ## Holding replies
@@ -45,7 +45,8 @@ report from a backup and a second commit.
 - A checkpoint that awaited its digest counted as a running computation, which postpones a state transfer. The digest was in a trimmed part of the log (seeds 262 and 1195).
 - Slow replicas first completed the quorum for checkpoints too. A wrong primary then certified its own state beside two backups with stalled checkpoints.
 - The primary certified a peer's last checksum from before the reset at the upgrade, which refuted every replica. Only the fixtures of killed releases showed it, because the simulator has no earlier format.
-- `last_restored_op` had the op of the previous cluster, so another executable replayed a cut log without consent. Only `restored_executable` showed it, because the simulator restores no backup.
+- The executables of a cut log were first stored in the superblock, so an erased or added replica, a backup and a forced cluster lost them (`digests-3`). The simulator restores no backup.
+- The stored reply checksum of an earlier release can precede the first request after its checkpoint. It was compared with zero, which refuted correct replicas in 13 of 18 upgrades after a kill (`digests-2`). No fixture had that state.
 - A replica that refuses to save a checkpoint with another executable's results waits at the next `Checkpoint` entry, so peers with later, uncertified checkpoints never get a quorum (seed 1553, `break-final-4b`).
   Counting it as unable ended that wait, but let a wrong minority answer, which `wrong_minority_does_not_answer_after_an_upgrade_with_an_absent_member` showed. The two states look the same, so the operator decides.
   A replica could decide by itself if its executor could drop a written checkpoint and continue.

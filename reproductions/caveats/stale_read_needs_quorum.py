@@ -8,8 +8,9 @@ import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import vsrlog
 from fixture import IS_CONTROL, Cluster, ProductFault, run_test
+
+import vsrlog
 
 COUNT_QUERY = b"N" + bytes(8)
 APPLY_DURATION_US = 300_000

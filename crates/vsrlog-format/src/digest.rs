@@ -82,10 +82,6 @@ pub struct ResultRecord {
     pub certified_manifests: [u64; 2],
     /// Whether a majority has outvoted the checkpoint under an earlier release. Such a directory never starts.
     pub is_outvoted: bool,
-    /// The last op of a log that a restore has cut before its next `Digest` entry, or zero.
-    pub last_restored_op: OpNumber,
-    /// The executables in that entry.
-    pub restored_executables: ExecutableSet,
 }
 
 impl ResultRecord {
@@ -102,28 +98,16 @@ impl ResultRecord {
     /// Returns the encoding in a superblock.
     pub fn encode(&self) -> [u64; 8] {
         let [first, second] = self.certified_manifests;
-        let ExecutableSet([low, high]) = self.restored_executables;
-        [
-            self.kept_op.0,
-            first,
-            second,
-            self.is_outvoted.into(),
-            self.last_restored_op.0,
-            low,
-            high,
-            0,
-        ]
+        [self.kept_op.0, first, second, self.is_outvoted.into(), 0, 0, 0, 0]
     }
 
     /// Decodes the result of [`Self::encode`].
     pub fn decode(words: [u64; 8]) -> Self {
-        let [kept_op, first, second, is_outvoted, last_restored_op, low, high, _] = words;
+        let [kept_op, first, second, is_outvoted, ..] = words;
         Self {
             kept_op: OpNumber(kept_op),
             certified_manifests: [first, second],
             is_outvoted: is_outvoted != 0,
-            last_restored_op: OpNumber(last_restored_op),
-            restored_executables: ExecutableSet([low, high]),
         }
     }
 }

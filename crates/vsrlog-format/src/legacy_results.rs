@@ -63,7 +63,6 @@ pub fn decode_result_record(words: [u64; 8], checkpoint: &CheckpointDescriptor) 
         kept_op: record.kept_op,
         certified_manifests: if is_certified { [0; 2] } else { ResultRecord::NO_MANIFESTS },
         is_outvoted: ![NO_VERDICT, DISPUTED].contains(&record.kind) && op >= record.differing_op,
-        ..ResultRecord::default()
     }
 }
 

@@ -124,8 +124,10 @@ impl Client {
 
     /// Ends a [divergence](ReplicaStatus::divergence): every other replica discards its state, now or when it
     /// returns, and fetches that of `replica`. Returns the op of the kept checkpoint, and does not wait for
-    /// the transfers. It fails, and discards nothing, if `replica` knows of no divergence.
+    /// the transfers. It fails, and discards nothing, if `replica` knows of no divergence or no quorum runs. After any
+    /// other error the choice may still take effect, so repeat the call until it succeeds.
     pub async fn keep_state(&self, replica: ReplicaId) -> Result<OpNumber, ClientError> {
+        self.find_current_status().await?;
         let start_time = Instant::now();
         loop {
             match self.send_operator_command(replica, &OperatorCommand::KeepState).await {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use vsrlog_checkpoint::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointWriter, ChunkStore, Manifest,
 };
-use vsrlog_format::digest::{DigestKind, ResultDigest};
+use vsrlog_format::digest::{DigestKind, ExecutableSet, ResultDigest};
 use vsrlog_format::entry::{Entry, EntryHeader, EntryKind, EntryRange, LogHead};
 use vsrlog_format::legacy_results::StoredReplyMark;
 use vsrlog_format::op_gaps::{MIN_GAP_OPS, OpGaps};
@@ -25,6 +25,8 @@ pub struct Rebase {
     /// The last epoch and the active version of the state machine at `head`.
     epoch: Option<Epoch>,
     version: u32,
+    /// The last converted op that calls the state machine, or zero.
+    result_op: OpNumber,
 }
 
 impl Rebase {
@@ -51,6 +53,7 @@ impl Rebase {
             shift,
             epoch,
             version,
+            result_op: OpNumber(0),
         })
     }
 
@@ -120,6 +123,11 @@ impl Rebase {
         };
         let entries = entries.renumber_after(self.head, convert_session, convert_digest);
         self.head = entries.get_head();
+        for header in entries.iter().map(Entry::get_header) {
+            if header.kind.calls_state_machine() {
+                self.result_op = header.op;
+            }
+        }
         for entry in
             entries.iter().filter(|entry| entry.get_header().kind == EntryKind::Reconfigure)
         {
@@ -136,6 +144,22 @@ impl Rebase {
             self.state.applied = applied.get_head();
         }
         entries
+    }
+
+    /// Returns the entry that ends a log which was cut before a digest with `executables`, unless no replay needs one.
+    pub fn create_digest_entry(&mut self, executables: ExecutableSet) -> Option<EntryRange> {
+        if executables == ExecutableSet::default() || self.result_op <= self.state.applied.op {
+            return None;
+        }
+        let LogHead { op, timestamp, epoch, view, .. } = self.head;
+        let op_distance = (op + 1).count_since(self.result_op);
+        let digest =
+            ResultDigest { kind: DigestKind::Renumbered, op_distance, value: 0, executables };
+        let entry = Entry::new(&self.head, epoch, view, timestamp, digest.to_content());
+        let entries = EntryRange::new(vec![entry]).expect("one entry is a chain");
+        self.head = entries.get_head();
+        self.state.op_gaps.record_carried_op(self.head.op);
+        Some(entries)
     }
 }
 

@@ -13,7 +13,7 @@ use vsrlog_checkpoint::checkpoint::{CheckpointDescriptor, CheckpointError, Chunk
 use vsrlog_checkpoint::history_store::{SegmentId, TieredStore};
 use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
 use vsrlog_executor::executor::Rebase;
-use vsrlog_format::digest::{ExecutableSet, ResultRecord};
+use vsrlog_format::digest::ExecutableSet;
 use vsrlog_format::entry::{EntryRange, LogHead};
 use vsrlog_format::legacy_results::StoredReplyMark;
 use vsrlog_format::op_gaps::{OpGap, OpGaps};
@@ -361,7 +361,7 @@ pub(super) struct State<'a, Log> {
     pub(super) common_op: OpNumber,
     /// The reply checksums that replicas of the previous cluster have stored.
     pub(super) reply_marks: &'a [StoredReplyMark],
-    /// See [`ResultRecord::restored_executables`].
+    /// The executables in the first `Digest` entry after `log`.
     pub(super) executables: ExecutableSet,
     /// Whether the archive's URL is that of the previous cluster.
     pub(super) inherits_archive: bool,
@@ -451,6 +451,10 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
         }
         let mut rebase = Rebase::new(chunks, checkpoint, common_op, random)?;
         let head = targets.write_log(log, checkpoint.head, &mut rebase, &progress)?;
+        if let Some(entries) = rebase.create_digest_entry(self.executables) {
+            let commit = entries.get_last_op();
+            targets.perform_write(&WriteOperation::Append { entries, commit })?;
+        }
         let mut rebased = CheckpointDescriptor::default();
         for (storage, _) in &targets.0 {
             rebased = rebase.write_checkpoint(storage.chunks.clone())?;
@@ -462,13 +466,7 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
         let record = MembershipRecord { version: rebase.get_active_version(), ..record };
         let membership = record.try_into().expect("the members were valid");
         let reply_mark = rebase.convert_reply_mark(self.reply_marks, &rebased).unwrap_or_default();
-        let results = ResultRecord {
-            // `head` has the op of the previous cluster.
-            last_restored_op: rebased.head.op + head.op.count_since(checkpoint.head.op),
-            restored_executables: self.executables,
-            ..Default::default()
-        };
-        let state = DurableState { view: head.view, reply_mark, results, ..Default::default() };
+        let state = DurableState { view: head.view, reply_mark, ..Default::default() };
         targets.finish_directories(membership, state)?;
         Ok(head)
     }

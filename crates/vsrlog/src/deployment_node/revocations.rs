@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use vsrlog_format::access::RevokedKeys;
+use vsrlog_format::access::{RevocationResult, RevokedKeys};
 
 use super::NodeContext;
 use crate::permissions::PRIVATE_FILE_MODE;
@@ -40,22 +40,19 @@ pub(super) fn load_revocations(node: &Node, directory: &Path) {
 }
 
 pub(super) async fn follow_revocations(context: &NodeContext) -> Infallible {
-    let (mut saved_count, mut is_failing) = (0, false);
+    let (mut known_count, mut is_failing) = (None, false);
     loop {
         // The heartbeats report an unavailable catalog.
-        if let Ok(keys) = context.catalog.read_revoked_keys(saved_count).await
-            && !keys.is_empty()
+        if let Ok(keys) = context.catalog.read_revoked_keys(known_count.unwrap_or(0)).await
+            && (known_count.is_none() || !keys.is_empty())
         {
             context.node.revoke_keys(&keys);
-            let (path, bytes) = (get_path(context), keys.encode_answer());
-            let write = tokio::task::spawn_blocking(move || {
-                crate::files::replace_file(&path, &bytes, PRIVATE_FILE_MODE)
-            });
-            match write.await.map_err(io::Error::other).flatten() {
-                Ok(()) => (saved_count, is_failing) = (keys.count_keys(), false),
+            let key_count = keys.count_keys();
+            match merge_revocations(context, keys).await {
+                Ok(()) => (known_count, is_failing) = (Some(key_count), false),
                 Err(error) if !std::mem::replace(&mut is_failing, true) => {
                     tracing::warn!(
-                        "cannot write {}, and will retry: {error}",
+                        "cannot merge {} with the catalog's list, and will retry: {error}",
                         get_path(context).display()
                     )
                 }
@@ -64,4 +61,27 @@ pub(super) async fn follow_revocations(context: &NodeContext) -> Infallible {
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Adds the catalog's `keys` to the file, and the file's to the catalog, which lacks them after a rebuild or a rollback.
+async fn merge_revocations(context: &NodeContext, mut keys: RevokedKeys) -> io::Result<()> {
+    let path = get_path(context);
+    let merge_file = move || {
+        let saved = match read_keys(&path) {
+            // `load_revocations` has reported it.
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => RevokedKeys::default(),
+            result => result?,
+        };
+        let is_new =
+            |revocation: &_| keys.insert_key(revocation) != RevocationResult::AlreadyRevoked;
+        let unlisted = Vec::from_iter(saved.iter_revocations().filter(is_new));
+        if keys.count_keys() > saved.count_keys() {
+            crate::files::replace_file(&path, &keys.encode_answer(), PRIVATE_FILE_MODE)?;
+        }
+        io::Result::Ok(unlisted)
+    };
+    for revocation in tokio::task::spawn_blocking(merge_file).await?? {
+        context.catalog.revoke_key(&revocation).await.map_err(io::Error::other)?;
+    }
+    Ok(())
 }

@@ -124,6 +124,18 @@ impl CatalogSession {
         }
     }
 
+    /// Revokes a key in the whole deployment.
+    pub async fn revoke_key(
+        &self,
+        revocation: &vsrlog_format::access::Revocation,
+    ) -> Result<(), ClientError> {
+        let client = self.get_client().await?;
+        self.check_result(
+            client.get_client(),
+            client.get_client().revoke_key(revocation).await.map(drop),
+        )
+    }
+
     /// Returns the revoked keys of the deployment, or none if there are `known_count`.
     pub async fn read_revoked_keys(
         &self,

@@ -220,12 +220,6 @@ impl Results {
         let is_replayed = self.is_replaying && self.joined.is_none_or(|(op, _)| header.op <= op);
         if is_replayed && header.kind.calls_state_machine() {
             lineage.replayed_op = header.op;
-            let ResultRecord { last_restored_op, restored_executables: executables, .. } =
-                self.record;
-            if header.op <= last_restored_op && config.holds_results() {
-                let result = LoggedResult { op: header.op, value: 0, executables };
-                lineage.record_replayed_result(result, self.executable);
-            }
         }
         if header.kind != EntryKind::Digest {
             return;
