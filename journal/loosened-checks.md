@@ -391,3 +391,8 @@ A replica that cannot confirm its replay now keeps running and answers nothing, 
 - The bound on a link's queue is that of release 0.2.0 again, without the allowance for entry headers. It failed by 1.3%, so the primary now skips a lagging backup after seven suspicion timeouts instead of eight.
 - The exemption for one latency sample beside a probe round remains. Without it, `latency_on_the_narrow_link_of_a_client_returns_to_normal` measures 649 ms against 427 ms, because the client's probes share its link.
 - `short_timeouts_limit_the_grants_and_late_calls_are_refused` now begins with a late request, because an idle entry point no longer limits its grants. Its assertions are unchanged.
+
+## A trusted vote that is withdrawn
+
+In seed 1000000003148, a replica started with `--trust-disk`, announced its boot, and lost power before its first write. Its next boot was trusted too, until a peer named the earlier one, as rule 26 requires.
+The driver had counted that vote 2 ms before, and demanded progress. It now computes its expectation again. **That is weaker:** a seed no longer notices a trusted vote that is withdrawn without cause.

@@ -52,7 +52,8 @@ async fn request_and_another_reader_overtake_a_flood_of_reads() {
     let cluster = TestCluster::start(1, move || machine.clone()).unwrap();
     let flooder = cluster.connect_client().await.unwrap();
     let other = cluster.connect_client().await.unwrap();
-    let first_op = other.submit("s").await.unwrap().op;
+    // The `Digest` entry of the reply has committed too.
+    let first_op = other.submit("s").await.unwrap().op + 1;
     let mut calls = vec![flooder.read("b")];
     wait_until("the first read blocks", || recorder.calls.lock().unwrap().contains('b')).await;
 
