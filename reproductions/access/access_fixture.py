@@ -48,11 +48,11 @@ class Installation:
             raise RuntimeError(f"{arguments} failed: {result.stdout}{result.stderr}")
         return result
 
-    def create_cluster(self):
+    def create_cluster(self, settings=STORAGE_SETTINGS):
         options = ("--replica-count", 3, "--base-port", BASE_PORT)
         self.run_command("init", self.directory, *options, check=True)
         with open(self.config_path, "a") as file:
-            file.write(STORAGE_SETTINGS)
+            file.write(settings)
         self.start_processes()
 
     def create_deployment(self):

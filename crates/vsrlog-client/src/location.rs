@@ -40,7 +40,7 @@ impl Location {
         let is_url =
             |text: &&str| text.split_once("://").is_some_and(|(scheme, _)| !scheme.contains('/'));
         let Some(text) = text.to_str().filter(is_url) else {
-            if text.to_string_lossy().contains(&format!("?{KEY_FILE}=")) {
+            if text.to_string_lossy().contains("?key") {
                 return Err(format!(
                     "{KEY_FILE} needs a URL, such as file:///PATH?{KEY_FILE}=PATH"
                 ));

@@ -20,12 +20,16 @@ pub struct Arguments {
     /// The node's index in the configuration file.
     #[arg(long, short, value_name = "ID")]
     node: u16,
+    /// Vouch, for this start only, that the node's directory is the one that it last wrote. It lets groups
+    /// resume with one replica fewer. If the directory is an older copy, committed requests can be lost.
+    #[arg(long)]
+    trust_disk: bool,
     #[command(flatten)]
     process: ProcessArguments,
 }
 
 pub(crate) fn run_command<S: StateMachine + Send + 'static>(
-    Arguments { config, node, process }: Arguments,
+    Arguments { config, node, trust_disk, process }: Arguments,
     create_state_machine: impl Fn() -> anyhow::Result<S> + Send + Sync + 'static,
 ) -> anyhow::Result<()> {
     let log = install_server_logger(SERVER_LOG_FILTER)?;
@@ -37,6 +41,7 @@ pub(crate) fn run_command<S: StateMachine + Send + 'static>(
             Endpoint::start_server(&process.endpoint, config.nodes.get(id.to_index())).await?;
         endpoint.set_wait_reason("the node is starting");
         let builder = DeploymentNode::builder(&config, id)
+            .trust_disk(trust_disk)
             .register_fallible_state_machine(create_state_machine);
         let node = Arc::new(spawn_blocking(move || builder.start()).await??);
         endpoint.attach_server(Server::Node(Arc::clone(&node)));

@@ -136,6 +136,9 @@ fn start_replica(
 ) -> Result<Outcome, String> {
     // The start reports a directory that cannot be read.
     let identity = context.directories.read_identity(group.route.group_id).ok().flatten();
+    let is_trusted = context.started_groups.as_ref().is_some_and(|groups| {
+        groups.lock().expect("no holder panics").insert(group.route.group_id) && identity.is_some()
+    });
     let route =
         select_start_route(group, context.id, identity.as_ref().map(|stored| &stored.membership));
     let own_id = route.find_member(context.id).map(|member| member.replica);
@@ -153,7 +156,7 @@ fn start_replica(
         format_group(&config, context.id).map_err(|error| error.to_string())?;
     }
     // A directory that this call has created is no old copy.
-    let options = ReplicaOptions { trust_disk: is_new, ..ReplicaOptions::default() };
+    let options = ReplicaOptions { trust_disk: is_new || is_trusted, ..ReplicaOptions::default() };
     (context.state_machines.start_replica(&group.state_machine, &context.node, &config, options))
         .map(|replica| Outcome::Started(Box::new(replica)))
 }

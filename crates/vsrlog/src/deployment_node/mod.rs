@@ -10,8 +10,9 @@ mod state_machines;
 mod status;
 mod supervisor;
 
+use std::collections::BTreeSet;
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -19,7 +20,7 @@ use tokio::sync::watch;
 use vsrlog_catalog::CatalogError;
 use vsrlog_executor::state_machine::StateMachine;
 use vsrlog_format::route::NodeId;
-use vsrlog_format::types::BootId;
+use vsrlog_format::types::{BootId, ClusterId};
 
 use self::directories::GroupDirectories;
 use self::state_machines::StateMachines;
@@ -60,6 +61,8 @@ struct NodeContext {
     status: watch::Sender<NodeStatus>,
     /// When it last failed to format or start a new replica.
     creation_failure_time: watch::Sender<Option<Instant>>,
+    /// With [`NodeBuilder::trust_disk`], the groups that this boot has started.
+    started_groups: Option<Mutex<BTreeSet<ClusterId>>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,9 +78,15 @@ pub struct NodeBuilder {
     config: Config,
     id: NodeId,
     state_machines: StateMachines,
+    trusts_disk: bool,
 }
 
 impl NodeBuilder {
+    /// Sets [`ReplicaOptions::trust_disk`](crate::ReplicaOptions::trust_disk) for the first start of each existing replica.
+    pub fn trust_disk(self, trusts_disk: bool) -> Self {
+        Self { trusts_disk, ..self }
+    }
+
     /// Lets the node run groups of `S`. `create_state_machine` returns the initial state, and is called at each start
     /// of a replica.
     pub fn register_state_machine<S: StateMachine + Send + 'static>(
@@ -99,7 +108,7 @@ impl NodeBuilder {
     /// Locks the node's directory, binds its port and returns. Its replicas then start in the background, also while the
     /// catalog is unavailable. It blocks, and needs no async runtime.
     pub fn start(self) -> Result<DeploymentNode, NodeError> {
-        let Self { config, id, state_machines } = self;
+        let Self { config, id, state_machines, trusts_disk } = self;
         config.check_deployment().map_err(ReplicaError::from)?;
         let node = Node::start(&config, id)?;
         revocations::load_revocations(&node, &config.nodes[id.to_index()].data_directory);
@@ -121,6 +130,7 @@ impl NodeBuilder {
             state_machines,
             status: status_sender,
             creation_failure_time: watch::Sender::new(None),
+            started_groups: trusts_disk.then(Mutex::default),
         };
         let (command, command_receiver) = watch::channel(Command::Run);
         let (result_sender, result) = watch::channel(None);
@@ -154,7 +164,12 @@ pub struct DeploymentNode {
 impl DeploymentNode {
     /// Returns a builder for the node `id` of the deployment `config`.
     pub fn builder(config: &Config, id: NodeId) -> NodeBuilder {
-        NodeBuilder { config: config.clone(), id, state_machines: StateMachines::new() }
+        NodeBuilder {
+            config: config.clone(),
+            id,
+            state_machines: StateMachines::new(),
+            trusts_disk: false,
+        }
     }
 
     /// Returns the state of its replicas as of at most half a second ago.

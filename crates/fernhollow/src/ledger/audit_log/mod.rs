@@ -126,7 +126,11 @@ impl AuditLog {
         }
     }
 
-    pub(super) fn record_event(&mut self, context: &ApplyContext, action: impl Into<StoredAction>) {
+    pub(in crate::ledger) fn record_event(
+        &mut self,
+        context: &ApplyContext,
+        action: impl Into<StoredAction>,
+    ) {
         if context.format >= SEVENTH_FORMAT {
             let (caller, action) = (self.register_caller(context), action.into());
             let (op, timestamp_ns) = (context.op.0, context.timestamp.0);
@@ -172,13 +176,12 @@ impl AuditLog {
                 job_id: commit.name_id,
                 row_count: commit.row_count.into(),
             },
-            &Write::Job(JobWrite::Cancel(job_id)) => AuditAction::CancelImport { job_id },
             Write::CreateAccounts(_)
             | Write::CreateTransfers(_)
             | Write::PrefetchTransfers
             | Write::UpdateAccounts(_)
             | Write::History(_)
-            | Write::Job(JobWrite::Stage(..)) => return,
+            | Write::Job(JobWrite::Stage(..) | JobWrite::Cancel(_)) => return,
         };
         self.record_event(context, action);
     }

@@ -6,6 +6,7 @@ use vsrlog::{ApplyContext, Bytes};
 use zerocopy::IntoBytes;
 
 use super::{Job, JobTable, Upload, UploadHeader};
+use crate::audit::AuditAction;
 use crate::ledger::Ledger;
 use crate::ledger::permissions::Permissions;
 use crate::records::Transfer;
@@ -33,8 +34,10 @@ impl Ledger {
                 let caller_number = self.audit_log.register_caller(context);
                 self.jobs.commit_upload(context, commit, has_marker, caller_number)
             }
-            JobWrite::Cancel(id) => {
-                self.jobs.cancel_upload(*id);
+            &JobWrite::Cancel(job_id) => {
+                if self.jobs.cancel_upload(job_id) {
+                    self.audit_log.record_event(context, AuditAction::CancelImport { job_id });
+                }
                 Ok(())
             }
         }
@@ -152,7 +155,8 @@ impl JobTable {
     }
 
     /// An adoption always ends, because a later run would pay the rows that it has not recorded.
-    fn cancel_upload(&mut self, id: u128) {
+    /// Returns whether it has stopped a run.
+    fn cancel_upload(&mut self, id: u128) -> bool {
         let number = self.job_numbers.get(&id).copied();
         let is_run =
             |upload: &Upload| upload.find_job_number() == number && upload.header.is_adoption == 0;
@@ -162,6 +166,8 @@ impl JobTable {
             self.uploads.remove(position);
             let status = &mut self.get_job_mut(number).status;
             (status.remaining_count, status.run_count) = (0, status.run_count.saturating_add(1));
+            return true;
         }
+        false
     }
 }
