@@ -378,19 +378,32 @@ Other independent readers gave these verdicts:
 
 A replica that cannot confirm its replay now keeps running and answers nothing, and a checkpoint without a digest is saved only after a minute.
 
-| Check | Change |
-|---|---|
-| `core4-2`, `core4-3`, `restore-3`, `restore-4`, `protocol-5-restarts` | A reported refusal counts like an exit. In the last, that holds only if most replicas have restarted. |
-| `caveats-1`, `caveats-1b`, `break-final-3`, `break-final-4b`, `break6-replay-3` | The setup waits a minute longer for the same checkpoint. |
-| `protocol-added-field` | A reply in which the replicas differ is no longer expected before `keep-state`. |
-| `break-replay-4` | **Weaker.** Its case with three voters [runs `keep-state`](result-digests.md#limits). |
-| Rust tests and `protocol-3b` | Eight tests of the replay check are deleted, three assert less, and `protocol-3b` has lost its restart. |
+An independent reader (a model) gave these verdicts from the diffs.
 
-## The simulator's checks of overload
-
-- The bound on a link's queue is that of release 0.2.0 again, without the allowance for entry headers. It failed by 1.3%, so the primary now skips a lagging backup after seven suspicion timeouts instead of eight.
-- The exemption for one latency sample beside a probe round remains. Without it, `latency_on_the_narrow_link_of_a_client_returns_to_normal` measures 649 ms against 427 ms, because the client's probes share its link.
-- `short_timeouts_limit_the_grants_and_late_calls_are_refused` now begins with a late request, because an idle entry point no longer limits its grants. Its assertions are unchanged.
+| Check | Verdict | Why |
+|---|---|---|
+| `core4-2`, `core4-3` | Slightly weaker | A wrong answer still fails. One read timeout without progress counts as a refusal, so a hang in `replay_check` passes, as does a later wrong answer. |
+| `restore-3`, `restore-4` | As strict | The assertion is unchanged. It has always accepted a refusal of the executing build too, which `7fe46f48` briefly did not. |
+| `protocol-5-restarts` | Slightly weaker | A refusal is observed for 5 s per replica, and an unreachable replica fails that test, so it falls back to the old check. A wrong answer after that time is missed. |
+| `caveats-1`, `caveats-1b`, `break-final-3`, `break-final-4b`, `break6-replay-3` | As strict | Only the setup's timeout grew. |
+| `protocol-added-field` | As strict for the reply, slightly weaker after a kill | The consent kept the comparison of replies on. `keep-state` waives it, and the test replaces it with one look at `status` after 2 s. |
+| `break-replay-4` | **Weaker** | The case `voter` passes with `keep-state`, so it no longer tests its bug. Documented as a known issue. |
+| `break6-replay-1` | **Weaker** | It lost `known-issue`, but its second attempt now starts both builds. The original demand, one build without consent, is still not met. |
+| `renamed_field_stops_both_binaries` | Slightly weaker | It runs `keep-state` whenever the cluster is not ready, which also accepts other replies and other causes. |
+| `protocol-3b`, `dispute_outlasts_*` | **Weaker** | A dispute no longer has to survive a restart of the correct replica. That is a real loss of protection, which the journal's limits state. |
+| `new_cluster_takes_minority_checkpoint_of_release` | Stricter | One accepted outcome is gone. |
+| `consent_hides_upgrade` | Obsolete | Its key is ignored, so the trigger and the control are the same. |
+| `releases.rs` | Weaker in effect | Killed clusters of earlier releases now start without consent. No fixture has a stored checksum before the first request, which `digests-2` now covers. |
+| `forced_replay.rs`, `restored_executable.rs` | As strict, except for the bound of a consent, which no longer exists | A reported refusal replaces the exit. `digests-3` covers a second directory after `--to-op`. |
+| `determinism.rs`, `typed_divergence.rs`, `logging.rs` | Mostly stricter | No reply and no saved checkpoint may precede agreement. The op range of a divergence is no longer asserted, nor is `force-new-cluster` beside an outvoted directory. |
+| Simulator: three `regressions.rs` tests and `copy_of_a_wrong_state_*` | **Weaker** | They assert only that the correct replica keeps running, not that the divergence is reported. A wrong state that serves unnoticed passes. The last asserts more for applications. |
+| Simulator: `three_against_three_*` (new), `assert_outvoted`, `outvoted_replica_with_an_earlier_checkpoint_*` | Slightly weaker | Each accepts two outcomes. The first skips its dispute if any replica has stopped. |
+| Simulator: the deleted tests | Weaker where the behavior remains | Those of executable records are obsolete. `restored_checkpoints_that_differ_are_disputed`, `erased_replica_is_compared_with_the_unchanged_majority_after_a_crash` and `request_that_a_verified_replica_does_not_know_as_committed_*` have no direct successor. |
+| Simulator: `checkpoint_is_certified_without_slow_standbys`, `uncertified_checkpoint_beside_full_disks_*` | Expectation reversed | One voter now certifies beside two slow standbys, and a checkpoint without a digest answers beside full disks. Both follow the documented rule for blocked replicas. |
+| Simulator: `overload_leaves_a_majority_*` | **Weaker** in one assertion | One exclusion in eight seeds suffices, where the fixed seed had to exclude. Its other assertions now run on eight seeds. |
+| Simulator: `full_backup_follows_the_deletion_*` | Workload changed | Its 800 requests are now concurrent, which logs fewer digests. The assertions are unchanged. |
+| Simulator: four removed `should_panic`, and the new tests of holding and saving | Stricter | |
+| `client.rs`, `deferred_reads.rs`, `embedding.rs`, `fatal_errors.rs`, `space.rs`, `message.rs` | As strict | Only ops and fields moved. |
 
 ## A trusted vote that is withdrawn
 
