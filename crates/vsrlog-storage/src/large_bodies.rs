@@ -122,6 +122,17 @@ impl LargeBodies {
         self.lock_files().iter().any(|file| file.segment == segment)
     }
 
+    /// Returns whether large bodies fill at least half of the files `segments`. The rest of a file that is still being written
+    /// counts as unused, because it may never receive another large body.
+    pub(crate) fn are_files_half_full(&self, segments: &[u32]) -> bool {
+        let (mut body_size, mut file_size) = (0, 0);
+        for file in self.lock_files().iter().filter(|file| segments.contains(&file.segment)) {
+            body_size += file.bodies.iter().map(|body| body.size as usize).sum::<usize>();
+            file_size += file.content_size;
+        }
+        2 * body_size >= file_size
+    }
+
     /// Returns the bodies in `content`, in its order, or none unless they repay the files that they would keep.
     ///
     /// The search ends once the bytes without a match exceed the others by `max_unmatched_size`.

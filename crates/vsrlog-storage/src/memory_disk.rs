@@ -110,6 +110,7 @@ struct DiskState {
     probabilities: FaultProbabilities,
     capacity_bytes: u64,
     has_power: bool,
+    reports_link_counts: bool,
     operation_count: u64,
     write_count: u64,
     /// The value of `operation_count` at which the power fails.
@@ -201,6 +202,7 @@ impl MemoryDisk {
             probabilities: FaultProbabilities::default(),
             capacity_bytes: u64::MAX,
             has_power: true,
+            reports_link_counts: true,
             operation_count: 0,
             write_count: 0,
             power_loss_operation: None,
@@ -217,6 +219,11 @@ impl MemoryDisk {
     /// Sets the probabilities of random faults.
     pub fn set_fault_probabilities(&self, probabilities: FaultProbabilities) {
         self.lock_state().probabilities = probabilities;
+    }
+
+    /// Makes [`Disk::count_links`] return 1 for every file, as some FUSE file systems do.
+    pub fn disable_link_counts(&self) {
+        self.lock_state().reports_link_counts = false;
     }
 
     /// Makes allocations fail that would raise the total size of all files above `capacity_bytes`.
@@ -510,7 +517,9 @@ impl Disk for MemoryDisk {
 
     fn count_links(&self, name: &str) -> io::Result<u64> {
         let mut state = self.lock_state();
-        let Some(inode) = state.get_file(name)?.inode else { return Ok(1) };
+        let Some(inode) = state.get_file(name)?.inode.filter(|_| state.reports_link_counts) else {
+            return Ok(1);
+        };
         Ok(state.files.values().filter(|file| file.inode == Some(inode)).count() as u64)
     }
 

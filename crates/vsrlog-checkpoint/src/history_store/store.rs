@@ -287,7 +287,10 @@ impl TieredStore {
         pace: PaceFn<'_>,
     ) -> Result<(), CheckpointError> {
         lock(&self.segment_writers).begin_checkpoint_segment(id);
-        if !self.run_file_creation(id, || self.files.link_segment(id, content, pace))? {
+        // With an archive, the local budget counts the sizes of the segments, and links would keep larger files.
+        let is_linked = self.archive.is_none()
+            && self.run_file_creation(id, || self.files.link_segment(id, content, pace))?;
+        if !is_linked {
             self.allocate_file(id, id.number, true)?;
             let segment = BlockRange::cover_segment(id);
             let mut parts = segment.iter_parts().map(|part| {

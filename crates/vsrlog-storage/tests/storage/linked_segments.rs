@@ -1,7 +1,11 @@
 //! Segments of the history that share the bodies of large entries with the files of the log.
 
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
 use vsrlog_checkpoint::checkpoint::{CheckpointError, ChunkStore};
-use vsrlog_checkpoint::history_store::{SegmentId, TieredStore};
+use vsrlog_checkpoint::history_store::{Archive, ArchiveError, SegmentId, TieredStore};
 use vsrlog_format::entry::{Entry, EntryRange};
 use vsrlog_format::storage::WriteOperation;
 use vsrlog_format::types::OpNumber;
@@ -176,6 +180,74 @@ fn segment_is_copied_if_the_log_is_sparse_or_trimmed() {
         assert_eq!(list_history_files(&fixture.disk), [""]);
         assert!(read_segment(&fixture, id).unwrap() == content);
     }
+}
+
+#[test]
+fn segment_is_copied_until_large_bodies_fill_half_of_the_log_file() {
+    for (later_body_count, expected) in [(0, &[""][..]), (2, &[".log-0", ".map"])] {
+        let mut fixture =
+            Fixture::new(StorageOptions { segment_size: 16 << 20, ..create_options() });
+        fixture.append_entries(0, &BODY_SIZES);
+        let content = create_content(&fixture.log);
+        let id = compute_id(&content);
+        for _ in 0..later_body_count {
+            fixture.append_entries(0, &[1_900_000]);
+        }
+
+        write_segment(&fixture, id, &content).unwrap();
+
+        assert_eq!(list_history_files(&fixture.disk), expected);
+        assert!(read_segment(&fixture, id).unwrap() == content);
+    }
+}
+
+#[test]
+fn segment_is_copied_if_the_file_system_reports_no_link_counts() {
+    let (mut fixture, id, content) = prepare_segment();
+    fixture.disk.disable_link_counts();
+
+    write_segment(&fixture, id, &content).unwrap();
+    overwrite_log(&mut fixture).unwrap();
+
+    assert!(read_segment(&fixture, id).unwrap() == content);
+    assert_eq!(list_history_files(&fixture.disk), [""]);
+}
+
+/// An archive that receives no request, because no history worker runs.
+struct UnusedArchive;
+
+impl Archive for UnusedArchive {
+    fn get_location(&self) -> String {
+        "unused".to_owned()
+    }
+
+    fn put_segment(&self, _: SegmentId, _: Bytes) -> Result<(), ArchiveError> {
+        unreachable!()
+    }
+
+    fn sync_segment(&self, _: SegmentId) -> Result<(), ArchiveError> {
+        unreachable!()
+    }
+
+    fn read_segment(&self, _: SegmentId, _: Range<u64>) -> Result<Option<Bytes>, ArchiveError> {
+        unreachable!()
+    }
+
+    fn delete_segments_before(&self, _: u64) -> Result<(), ArchiveError> {
+        unreachable!()
+    }
+}
+
+#[test]
+fn segment_with_an_archive_occupies_the_size_that_the_local_budget_counts() {
+    let (fixture, id, content) = prepare_segment();
+    let (chunks, segments) = (fixture.storage.chunks.clone(), fixture.storage.segments.clone());
+    let store = TieredStore::open(chunks, segments, Some(Arc::new(UnusedArchive))).unwrap();
+
+    store.write_segment(id, &content, &mut drop).unwrap();
+
+    assert_eq!(list_history_files(&fixture.disk), [""]);
+    assert_eq!(fixture.storage.segments.get_size(0).unwrap(), id.get_object_size());
 }
 
 #[test]
