@@ -25,13 +25,15 @@ byte: one to the write-ahead log and one to the history. One subscription read a
 A linked file cannot be recycled, so the log writes to newly allocated space, which costs a commit of the file system's journal for each record. Only
 a segment of at least 4 MiB whose bodies fill three quarters of their part of the log is linked. Small appends and the ledger keep recycling.
 
-The first version broke three promises.
+The first version had these defects.
 
 | Defect | Fix | Not chosen |
 |---|---|---|
 | The local budget counts the sizes of segments. A segment of 4.8 MB kept a file of 64 MiB under a budget of 16 MiB (`reports-3`). | A replica with an archive links nothing. | The budget is divided by the offsets in the replicated index, and the linked files differ between replicas. A limit on the files' size would still leave their padding uncounted. |
 | Without an archive, the same segment kept 14 times its size after a trim. | Large bodies must fill half of the linked files. A checkpoint that ends early in a file copies its last segment. | Punching holes needs to know the ranges that the log and the other segments still use, and a mistake would destroy data. So deleted records stay in the file that the first retained segment links. |
 | A file system that accepts `link` and always reports one name made the log recycle linked files, which lost records. | The count is checked after each link. | |
+| A full disk could not repair one block, because the segment's own file was allocated up to that block. | The file is sparse, and its first 128 blocks may use the reserve. | Without a limit, a few missing links would empty the reserve. |
+| A deletion stopped at a missing link, and left the later ones. | It continues past up to 64 missing names. | |
 
 The measurements below precede these fixes, and had no archive.
 

@@ -76,6 +76,11 @@ pub trait Disk: Send + Sync {
     /// It reserves space for the new blocks or, if there are none, for the holes of the file.
     fn allocate_file(&self, name: &str, block_count: u64) -> io::Result<()>;
 
+    /// Like [`Disk::allocate_file`], but may leave the new blocks as holes, so that a write to them may find the disk full.
+    fn extend_file(&self, name: &str, block_count: u64) -> io::Result<()> {
+        self.allocate_file(name, block_count)
+    }
+
     /// Fills all of `blocks` from the file `name`, starting at block `first_block`.
     fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()>;
 

@@ -163,6 +163,10 @@ impl Disk for Reserve {
         self.files.run_with_reserve(|| self.disk.allocate_file(name, block_count))
     }
 
+    fn extend_file(&self, name: &str, block_count: u64) -> io::Result<()> {
+        self.files.run_with_reserve(|| self.disk.extend_file(name, block_count))
+    }
+
     /// An overwrite needs space in a discarded range, and on a copy-on-write file system.
     fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()> {
         self.files.run_with_reserve(|| self.disk.write_blocks(name, first_block, blocks))

@@ -83,12 +83,18 @@ pub fn list_history_blocks(disk: Arc<dyn Disk>) -> Result<Vec<UsedBlocks>, Check
     let mut used = Vec::new();
     for number in TieredStore::open(chunks, segments, None)?.list_held_numbers(&history) {
         let name = format_history_file_name(number);
-        let link_names = list_link_names(&*disk, &name)?;
-        for file_name in [format_map_name(&name), name].into_iter().chain(link_names) {
+        let mut add_file = |file_name: String| -> Result<bool, StorageError> {
             let blocks = 0..count_blocks(&*disk, &file_name)?;
-            if !blocks.is_empty() {
+            let has_blocks = !blocks.is_empty();
+            if has_blocks {
                 used.push(UsedBlocks { file_name, blocks, content: BlockContent::History });
             }
+            Ok(has_blocks)
+        };
+        let has_map = add_file(format_map_name(&name))?;
+        let link_names = list_link_names(&*disk, &name, has_map)?;
+        for file_name in [name].into_iter().chain(link_names) {
+            add_file(file_name)?;
         }
     }
     Ok(used)

@@ -80,6 +80,11 @@ impl<D: Disk> Disk for DelayedDisk<D> {
         self.inner.allocate_file(name, block_count)
     }
 
+    fn extend_file(&self, name: &str, block_count: u64) -> io::Result<()> {
+        self.delay.wait_for_duration();
+        self.inner.extend_file(name, block_count)
+    }
+
     fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()> {
         self.inner.read_blocks(name, first_block, blocks)
     }

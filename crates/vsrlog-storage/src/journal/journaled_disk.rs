@@ -179,6 +179,11 @@ impl Disk for JournaledDisk {
         self.disk.allocate_file(name, block_count)
     }
 
+    fn extend_file(&self, name: &str, block_count: u64) -> io::Result<()> {
+        self.release_file(name)?;
+        self.disk.extend_file(name, block_count)
+    }
+
     fn sync_file(&self, name: &str) -> io::Result<()> {
         self.release_file(name)?;
         self.disk.sync_file(name)

@@ -286,3 +286,18 @@ fn unlinked_file_is_freed_in_parts_unless_it_has_another_link() {
     assert!(!path.exists());
     assert_eq!(link_path.metadata().unwrap().len(), size);
 }
+
+#[test]
+fn extended_file_is_sparse_and_never_shrinks() {
+    let directory = create_directory();
+    let (disk, name) = (FileDisk::open(directory.path()).unwrap(), "history/0/segment");
+
+    disk.extend_file(name, 4_096).unwrap();
+    disk.write_blocks(name, 4_095, &[Block([7; BLOCK_SIZE])]).unwrap();
+    disk.extend_file(name, 1).unwrap();
+
+    assert!(disk.count_allocated_blocks(name).unwrap() < 64);
+    let mut blocks = Block::allocate_zeroed(2);
+    disk.read_blocks(name, 4_094, &mut blocks).unwrap();
+    assert!([blocks[0].0, blocks[1].0] == [[0; BLOCK_SIZE], [7; BLOCK_SIZE]]);
+}

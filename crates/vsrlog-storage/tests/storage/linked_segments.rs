@@ -330,6 +330,39 @@ fn damage_to_the_map_or_a_linked_file_is_repaired_from_a_peer() {
 }
 
 #[test]
+fn only_a_small_repair_takes_space_from_the_reserve() {
+    let options = StorageOptions { reserve_margin: 8 << 20, ..create_fixture().options };
+    let mut fixture = Fixture::new(options);
+    fixture.append_entries(0, &BODY_SIZES);
+    let content = create_content(&fixture.log);
+    let (id, segments) = (compute_id(&content), fixture.storage.segments.clone());
+    write_segment(&fixture, id, &content).unwrap();
+    while fixture.storage.preparer.run_step().unwrap().is_some() {}
+    fixture.disk.flip_bit(&(format_history_file_name(0) + ".log-0"), 10 * BLOCK_SIZE + 9);
+    fixture.disk.set_capacity(fixture.disk.count_used_bytes());
+    let object = id.encode_object(&content);
+
+    assert_eq!(segments.write_blocks(0, 0, &object), Err(CheckpointError::DiskFull));
+    assert!(read_segment(&fixture, id).is_err());
+    segments.write_blocks(0, 0, &object[..64 * BLOCK_SIZE]).unwrap();
+
+    assert!(read_segment(&fixture, id).unwrap() == content);
+}
+
+#[test]
+fn deletion_removes_the_links_after_a_missing_one() {
+    let (fixture, id, content) = prepare_segment();
+    write_segment(&fixture, id, &content).unwrap();
+    for extension in [".log-0", ".log-2"] {
+        fixture.disk.remove_file(&(format_history_file_name(0) + extension));
+    }
+
+    fixture.storage.segments.delete_segment(0).unwrap();
+
+    assert_eq!(list_history_files(&fixture.disk), [""; 0]);
+}
+
+#[test]
 fn any_damage_to_the_start_of_a_record_yields_the_content_or_an_error() {
     let (fixture, id, content) = prepare_segment();
     write_segment(&fixture, id, &content).unwrap();

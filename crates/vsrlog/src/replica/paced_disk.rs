@@ -85,6 +85,10 @@ impl Disk for PacedDisk {
         self.inner.allocate_file(name, block_count)
     }
 
+    fn extend_file(&self, name: &str, block_count: u64) -> io::Result<()> {
+        self.inner.extend_file(name, block_count)
+    }
+
     fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()> {
         self.inner.write_blocks(name, first_block, blocks)
     }
