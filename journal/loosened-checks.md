@@ -387,7 +387,7 @@ An independent reader (a model) gave these verdicts from the diffs.
 | `protocol-5-restarts` | Slightly weaker | A refusal is observed for 5 s per replica, and an unreachable replica fails that test, so it falls back to the old check. A wrong answer after that time is missed. |
 | `caveats-1`, `caveats-1b`, `break-final-3`, `break-final-4b`, `break6-replay-3` | As strict | Only the setup's timeout grew. |
 | `protocol-added-field` | As strict for the reply, slightly weaker after a kill | The consent kept the comparison of replies on. `keep-state` waives it, and the test replaces it with one look at `status` after 2 s. |
-| `break-replay-4` | **Weaker** | The case `voter` passes with `keep-state`, so it no longer tests its bug. Documented as a known issue. |
+| `break-replay-4` | **Expected to fail** | A version that ran `keep-state` no longer tested its bug, so the script is unchanged, and is a known issue. |
 | `break6-replay-1` | **Weaker** | It lost `known-issue`, but its second attempt now starts both builds. The original demand, one build without consent, is still not met. |
 | `renamed_field_stops_both_binaries` | Slightly weaker | It runs `keep-state` whenever the cluster is not ready, which also accepts other replies and other causes. |
 | `protocol-3b`, `dispute_outlasts_*` | **Weaker** | A dispute no longer has to survive a restart of the correct replica. That is a real loss of protection, which the journal's limits state. |
@@ -409,3 +409,26 @@ An independent reader (a model) gave these verdicts from the diffs.
 
 In seed 1000000003148, a replica started with `--trust-disk`, announced its boot, and lost power before its first write. Its next boot was trusted too, until a peer named the earlier one, as rule 26 requires.
 The driver had counted that vote 2 ms before, and demanded progress. It now computes its expectation again. **That is weaker:** a seed no longer notices a trusted vote that is withdrawn without cause.
+
+## Checks that prewrites, sleeping groups and linked segments have changed
+
+An independent reader (a model) gave these verdicts from the diffs.
+
+| Commit | Changed check | Verdict |
+|---|---|---|
+| 7a870bef | `vsrlog-sim/src/disk.rs`, which faults excuse a loss | **As strict.** A lost or misdirected prewrite sets only `is_last_record_damaged`, so an intact marker still forbids the loss. A misdirected prewrite is excused only if it changes both the last record and its marker. A misdirected record's write was excused unconditionally before. `written_bytes` has the intended content. |
+| 7a870bef | `checker/protocol.rs`, storage `model.rs` | **As strict.** A prewrite adds no synced op. The old model tests run without prewrites and with the same random numbers, and a new one runs with them. |
+| 5c7adfef | Test disks, `fuzz/src/plain_log.rs` | **As strict.** Only `count_links` and an ignored new field. |
+| ad94f05d | `replaced_boots.rs` | **As strict.** Only a new field of an event. |
+| 2153396f, 259e6ee7 | Additions only | **Stricter.** |
+| c6f56833 | `deadlines.rs` | Same thresholds, and more seeds and cases. The factor 10 moved from seed 1 (the default) to seed 2, so that old case no longer runs, which is **weaker** by one case for each test. The test of small requests moved from seed 1 to 0. Add `(1, 10)` to both lists, unless it fails, which would be a find. |
+| c6f56833 | `credit/tests.rs`, `short_timeouts_limit_the_grants_...` | **Changed with the behavior.** The old test required the limit without a late request, which was the bug overload-10. The assertions are the same after a late request, and a new test covers the idle case. The planted bug `credit-ignores-timeouts` is equivalent. |
+| 93bbb35a | `driver/overload.rs`, bound on queues | **Stricter:** it removes the allowance for headers. The commit's title says the opposite. |
+| 2431a3c0 | `checker/health.rs` | **As strict without `sleeps_when_idle`,** where both new terms are zero. That covers every earlier test and all random seeds. **Weaker than promise 10 with it** (only `hazards/sleep.rs`): the extra 24 s of silence and 96 s of a stall apply even while the group is awake, so nothing checks that a busy group of a deployment reports a stall within its health timeout. No random seed sets `sleeps_when_idle`, although every group of a deployment does. |
+| 9f1f28fb | Deleted `catalog-move-to-unconfirmed-tombstone` | **Weaker, in coverage only.** The reason in `journal/catalog-recovery.md` is plausible, because `Action::Delete` now compares the stored epoch. But the guards remain (`catalog.rs:495`, `placement.rs:250`), `lib.rs:18` still states the rule as an invariant, and I found no test of it. Add a unit test that such a move is refused, and name it in the restored patch. The deletion is in a commit about handovers, whose message omits it. |
+
+These later changes have no independent verdict:
+
+- `break2-replay-2` runs `keep-state` before it expects the majority's balance, which is **weaker**.
+- `storage-2` checks only that the copy of a linked segment exists, which is **weaker** than comparing its bytes.
+- `break2-storage-2`, `read_priority.rs` and `local_reads.rs` count the `Digest` entry, and `clients5-2` waits until its replica has stopped.

@@ -4,6 +4,7 @@ The replica is paused while `writer.StartAppend(record).Wait(ctx)` waits, and th
 CONTROL=1 calls `writer.Append(ctx, record)` instead.
 """
 
+import os
 import signal
 import subprocess
 
@@ -25,6 +26,8 @@ def check_writer():
             if process.stdout.readline() != "connected\n":
                 raise SetupError("the writer has not connected")
             cluster.signal_all(signal.SIGSTOP)
+            for replica in cluster.processes.values():
+                os.waitid(os.P_PID, replica.pid, os.WSTOPPED)
             is_cancelled = exchange_line(process) == ["true"]
             cluster.signal_all(signal.SIGCONT)
             if not is_cancelled:

@@ -22,7 +22,9 @@ from fixture import (
 FEE = "0" if IS_CONTROL else "7"
 
 
-def read_balance(cluster):
+def read_balance(cluster, keeps_state=False):
+    if keeps_state and not cluster.read_from(0, VSRLOG_TIMEOUT_MS="10000"):
+        cluster.run_command("keep-state", "--replica", 0)
     wait_until(lambda: not cluster.is_running(0) or cluster.get_status().get("is_serving"), 30)
     balance = cluster.read_from(0, VSRLOG_TIMEOUT_MS="20000")
     print(balance or cluster.read_log(0).splitlines()[-1])
@@ -64,7 +66,8 @@ def check_balance(case):
     arguments += ["--replica-count", 1, "--base-port", find_base_port(1)]
     print(cluster.run_command(*arguments).text)
     created.start_replica(0)
-    majority_balance = read_balance(created)
+    # Both builds may have answered clients, so one alone needs `keep-state`.
+    majority_balance = read_balance(created, keeps_state=case == "all_directories")
     balance = majority_balance
     if balance is None:
         created.start_other_build(0, FEE=FEE)

@@ -3,8 +3,6 @@
 standby: one voter and one standby. voter: three voters, of which replica 1 does not return from the crash.
 All but the last member are upgraded to a rebuild, a request executes, and all are killed. Then every
 replica starts with that same rebuild. CONTROL=1 upgrades the last member too. Needs caveats_services.rs.
-
-The voter that was not upgraded may have answered clients, so that case needs its executable or `keep-state`.
 """
 
 import signal
@@ -29,8 +27,6 @@ def check_start(case):
     cluster.stop_replicas(cluster.replicas)
     for replica in (0, last):
         cluster.start_other_build(replica)
-    if case == "voter" and not IS_CONTROL and not cluster.is_serving(10):
-        cluster.run_command("keep-state", "--replica", 0)
     balance = cluster.read_from(0, VSRLOG_TIMEOUT_MS="45000")
     cluster.print_status()
     print(cluster.read_log(last)[-500:])

@@ -99,7 +99,10 @@ def try_checkpoint(cluster):
     """Requests a checkpoint, and returns whether one has the whole log. The replica may have saved that by itself."""
     cluster.run_command("checkpoint", check=False)
     statuses = cluster.list_statuses()
-    return any(status["checkpoint"]["head"]["op"] == status["head"]["op"] for status in statuses)
+    # The last entry is the digest of that checkpoint.
+    return any(
+        status["checkpoint"]["head"]["op"] + 1 == status["head"]["op"] for status in statuses
+    )
 
 
 def check_restart():

@@ -68,9 +68,13 @@ def check_replacement():
         if exit_code == 0:
             source = cluster.get_data_directory(primary)
             others = [cluster.get_data_directory(2), f"{cluster.directory}/cluster/replica-3"]
-            names = glob.glob("history/*/*", root_dir=source)
+            paths = glob.glob("history/*/*", root_dir=source)
+            names = {path.split(".")[0] for path in paths}
 
             def has_copy(name, other):
+                # A linked segment is a map and links to the replica's own log, so its files differ.
+                if any(os.path.exists(f"{root}/{name}.map") for root in (source, other)):
+                    return any(os.path.exists(f"{other}/{name}{end}") for end in ("", ".map"))
                 return os.path.exists(f"{other}/{name}") and filecmp.cmp(
                     f"{source}/{name}", f"{other}/{name}", False
                 )
