@@ -48,3 +48,8 @@ The README lists the OOM kills after 23 to 26 million late ids with 768 MiB, but
 | Typed state machines | Upgrades on slow links, and real data of `a31b98e` with `flatten`. |
 | Consumers | Rollback detection with narrow links, retention, Python subscriptions or `Client::subscribe`. |
 | Ledger | A thread limit with an S3 archive, a lower memory limit after SIGKILL, and Python's error for refused account batches. |
+
+## Fault scripts that are not reproductions yet
+
+Commit `87f37cea` has scripts for write faults and power losses with prewrites, the shared journal and linked segments, and random runs for grants and digests. No script in CI cuts the power
+beside the journal or links. The journal needs the patch of `volatile_fs.cc` in that commit.
