@@ -11,7 +11,6 @@ pub mod chunk;
 pub mod digest;
 pub mod entry;
 pub mod execution;
-pub mod far_region;
 pub mod format;
 pub mod history;
 pub mod history_summary;

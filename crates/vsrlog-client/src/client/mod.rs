@@ -6,7 +6,6 @@ mod cursor;
 mod deployment;
 mod driver;
 mod error;
-mod far_region;
 mod fetch_size;
 mod lineage;
 mod local_link;

@@ -11,7 +11,6 @@ use vsrlog_format::rollback_tolerance::{DEFAULT_ROLLBACK_TOLERANCE, MAX_ROLLBACK
 use vsrlog_format::types::Epoch;
 
 use crate::replica::Replica;
-use crate::replica::consensus::far_region::check_failover_unchanged;
 use crate::replica::context::{StepContext, create_context};
 
 impl Replica {
@@ -66,10 +65,7 @@ impl Replica {
         let members = self.consensus.get_membership().get_members().to_vec();
         let next =
             self.check_change(members, self.consensus.get_membership().get_version(), false)?;
-        let next =
-            MembershipRecord { rollback_tolerance: Some(tolerance), ..next.into() }.try_into()?;
-        check_failover_unchanged(self.consensus.get_membership(), &next)?;
-        Ok(next)
+        Ok(MembershipRecord { rollback_tolerance: Some(tolerance), ..next.into() }.try_into()?)
     }
 }
 

@@ -201,13 +201,12 @@ pub(in crate::replica) struct Admission {
     peer_validation: PeerValidation,
 }
 
-/// Returns the highest op that the pipeline's limit and the far region allow.
+/// Returns the highest op that the pipeline's limit allows.
 pub(in crate::replica) fn compute_last_allowed_op(
     context: &StepContext,
     state: &StateManager,
 ) -> OpNumber {
-    (state.get_apply_feed().get_processed_op(context) + context.config.max_pipeline_ops as u64)
-        .min(context.get_far_op_limit())
+    state.get_apply_feed().get_processed_op(context) + context.config.max_pipeline_ops as u64
 }
 
 impl Admission {

@@ -301,7 +301,7 @@ impl StateManager {
             })
             .map(|heartbeat| heartbeat.checkpoint)
             .filter(|checkpoint| {
-                (required_op..=context.consensus.get_max_commit()).contains(&checkpoint.head.op)
+                checkpoint.head.op >= required_op
                     && checkpoint != context.consensus.get_log().get_checkpoint()
             })
             .collect();
