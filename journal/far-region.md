@@ -1,5 +1,7 @@
 # A far region (a design, not built)
 
+**This design is built, but it is not part of the product yet.** Commit `cbce410c` has it, with a later version of this file that lists what remains. Revert `853d66da` to get it back.
+
 ## Problem
 
 Each standby in another region gets its own copy of the log. After the main region is lost, `force-new-cluster` gives the cluster a new id and new certificates.
