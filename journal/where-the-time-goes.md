@@ -1,10 +1,64 @@
 # Where the time of the main job goes
 
-**A batch of `mission` takes 5.9 to 6.6 ms at the median, and the hardware's limit is 2.9 ms. Its p99 is 8.5 to 11.4 ms, so two of three runs meet the bound of 10 ms, and none the goal of 7.**
+**A batch of `mission` takes 5.7 to 6.2 ms at the median, and the hardware's limit is 2.9 ms. Its p99 is 8.2 to 12.0 ms, so two of three runs meet the bound of 10 ms, and none the goal of 7.**
 Most of that tail is in log writes to the one shared disk. With [a disk for each replica](six-machines.md#mission-with-one-disk-for-each-replica), the write leaves the tail.
-`million` has a p99 of 7.2 to 7.5 ms with its files in memory. On that disk it misses 10 ms by far, because [the host limits the write rate](disk-stalls.md).
+`million` has a p99 of 7.2 and 7.3 ms with its files in memory, and 18.7 ms on a contended host. On that disk it misses 10 ms by far, because [the host limits the write rate](disk-stalls.md).
 
 ## Release 0.3.0
+
+These are the runs of `cc1362ef` in [Benchmarks](../docs/benchmarks.md#the-main-job), which has the method and the alternating runs of `0230f188`. `mission` ran for 180 s on the disk, and `million` for 60 s in memory. All were verified.
+Times are in ms, and [the manual](../docs/latency.md) defines the rows. The path of `million` is weighted by size, and its phases are by request.
+
+|  | `mission` 1 | `mission` 2 | `mission` 3 | `million` 1 | `million` 2 | `million` 3 |
+|---|---|---|---|---|---|---|
+| Limit | 2.86 | 2.98 | 2.91 | 2.21 | 2.21 | 2.21 |
+| p50, p99 | 5.76, 8.21 | 6.17, 12.0 | 5.72, 9.70 | 4.35, 7.16 | 5.68, 18.7 | 4.38, 7.34 |
+| **Mean critical path: typical, fastest 90%, slowest 1%** |  |  |  |  |  |  |
+| Waiting: submission | 0.07, 0.07, 0.16 | 0.08, 0.07, 0.08 | 0.07, 0.07, 0.08 | 0.09, 0.09, 0.67 | 0.18, 0.20, 1.11 | 0.09, 0.09, 1.04 |
+| Sending: client to first replica | 1.12, 1.12, 1.70 | 1.20, 1.20, 1.20 | 1.10, 1.09, 1.25 | 0.63, 0.56, 1.16 | 0.85, 0.84, 5.37 | 0.65, 0.57, 1.10 |
+| Sending: to the primary | 0.60, 0.60, 1.09 | 0.62, 0.59, 0.81 | 0.62, 0.61, 0.61 | 0.90, 0.87, 1.69 | 0.99, 1.03, 3.03 | 0.89, 0.87, 1.62 |
+| Waiting: admission | 0.07, 0.07, 0.07 | 0.07, 0.07, 0.07 | 0.07, 0.07, 0.07 | 0.05, 0.05, 0.79 | 0.07, 0.07, 0.69 | 0.05, 0.05, 0.94 |
+| Sending: to the quorum | 1.00, 0.99, 1.32 | 1.04, 1.06, 1.12 | 1.01, 1.01, 1.38 | 1.14, 1.18, 1.18 | 1.30, 1.36, 2.53 | 1.14, 1.18, 1.30 |
+| Waiting: write queue | 0.08, 0.08, 0.65 | 0.09, 0.10, 7.93 | 0.08, 0.08, 0.73 | 0.06, 0.06, 0.15 | 0.12, 0.14, 0.58 | 0.06, 0.06, 0.12 |
+| On disk: write | 1.29, 1.23, 2.00 | 1.55, 1.47, 18.66 | 1.34, 1.28, 5.18 | 0.10, 0.09, 0.18 | 0.14, 0.12, 0.23 | 0.10, 0.09, 0.13 |
+| Sending: acknowledgement | 1.00, 0.98, 0.99 | 0.92, 0.97, 1.36 | 0.92, 0.94, 1.24 | 0.81, 0.84, 1.09 | 1.08, 1.16, 2.61 | 0.81, 0.84, 1.11 |
+| Waiting: apply queue | 0.06, 0.06, 0.27 | 0.06, 0.06, 0.17 | 0.05, 0.06, 0.13 | 0.06, 0.06, 0.17 | 0.18, 0.20, 1.53 | 0.07, 0.06, 0.37 |
+| Computing: apply | 0.18, 0.18, 0.19 | 0.19, 0.19, 0.18 | 0.17, 0.17, 0.18 | 0.21, 0.18, 0.38 | 0.27, 0.26, 0.64 | 0.21, 0.18, 0.43 |
+| Sending: reply to client | 0.30, 0.31, 0.35 | 0.34, 0.34, 0.36 | 0.30, 0.30, 0.37 | 0.28, 0.28, 1.34 | 0.45, 0.51, 3.42 | 0.29, 0.28, 1.29 |
+| **Median request: 3rd, 5th and last replica** |  |  |  |  |  |  |
+| Logged | 3.39, 5.68, 5.82 | 3.46, 3.90, 4.11 | 3.36, 5.36, 5.50 | 2.86, 2.98, 3.05 | 3.16, 3.37, 3.60 | 2.86, 2.98, 3.06 |
+| Synced | 4.44, 6.78, 6.97 | 4.81, 5.50, 5.86 | 4.49, 6.42, 6.58 | 2.93, 3.06, 3.14 | 3.27, 3.54, 3.85 | 2.93, 3.06, 3.15 |
+| Committed | 5.73, 6.75, 6.85 | 5.75, 6.42, 6.56 | 5.57, 6.43, 6.55 | 3.88, 4.49, 4.76 | 4.62, 5.22, 5.66 | 3.89, 4.49, 4.76 |
+| Applied | 6.57, 7.55, 7.70 | 6.67, 7.33, 7.50 | 6.38, 7.22, 7.39 | 4.12, 4.66, 4.97 | 4.95, 5.62, 6.13 | 4.13, 4.66, 4.98 |
+| **The same for the slowest 1%** |  |  |  |  |  |  |
+| Logged | 4.40, 5.21, 5.70 | 3.54, 3.80, 4.00 | 3.50, 3.94, 4.07 | 4.27, 4.83, 5.38 | 9.73, 11.37, 13.05 | 3.97, 4.69, 5.43 |
+| Synced | 6.54, 7.44, 7.75 | 13.43, 13.73, 13.73 | 9.14, 9.52, 9.69 | 4.39, 4.97, 5.63 | 10.40, 12.37, 14.25 | 4.17, 4.95, 5.70 |
+| Committed | 7.79, 8.24, 8.51 | 14.36, 14.85, 15.04 | 10.16, 10.62, 10.70 | 5.45, 6.16, 6.60 | 13.24, 14.22, 15.42 | 5.42, 6.16, 6.56 |
+| Applied | 8.83, 9.16, 9.25 | 15.34, 15.86, 16.02 | 10.98, 11.53, 11.65 | 6.17, 6.77, 7.30 | 14.87, 16.46, 18.42 | 6.16, 6.81, 7.32 |
+| **Machine** |  |  |  |  |  |  |
+| Cores of the primary, of 4 | 0.35 | 0.36 | 0.33 | 1.73 | 1.76 | Not kept |
+| `disk_probe`: p50, p99 | 0.39, 1.00 | 0.42, 2.99 | 0.36, 1.68 | 0.01, 0.07 | 0.02, 0.11 | 0.01, 0.10 |
+| Steal, in cores | 0.01 | 0.01 | 0.01 | 0.04 | 3.35 | 0.05 |
+
+**The limit** of `mission` is 2.20 ms for one round trip between zones, 0.20 for two transmissions, 0.29 to 0.42 for a write with its sync marker, and 0.16 for applying. The median is 2.0 to 2.1 times that.
+The limit of `million` is that of a request of the median size, so it is too low for the large batches.
+
+### The slowest requests
+
+- **In `mission`, the disk decides.** The write or its queue was the largest loss for 59%, 100% and 100% of the slowest 1%. In the second run, writes took up to 107 ms during the first 2.5 s, and the probe's p99.9 was 65 ms.
+  In the third, the eight slowest episodes were all within the first 16 s. Whether the preceding creation of the accounts causes these early stalls was not examined.
+- **In `million`, no segment dominates** on an uncontended host, but the three slowest episodes of the first run and the two slowest of the third waited 10 to 20 ms for admission. Op 178,000, or one close to it, did so at 50.03 s in all three runs, so that cause is in the load.
+  In the second run the host withheld 3.35 cores, and every segment of a typical request grew.
+- **Among the replicas,** none was last in more than 38% of the batches of `mission`. From the fifth to the last, applying a median batch takes 0.15 to 0.17 ms.
+
+### What changed, and what remains
+
+- The median of `mission` is 0.3 to 0.6 ms below that of `0230f188` in each pair, and the ranges do not overlap. **The p99 shows no gain:** its median is 9.70 ms against 9.27.
+- A typical write takes 1.3 to 1.55 ms, against 1.5 to 1.9 before [prewrites](prewrites.md) on another machine. Sending still takes 4.0 to 4.1 ms against a limit of 2.4.
+- **[Lone requests](../docs/benchmarks.md#lone-requests) are slower than with `0230f188`.** They are so in memory too, by 0.03 to 0.12 ms, so the disk is not the only cause. No bisection was run.
+  The old build also took 1.04 and 1.44 ms on that disk, so much of the difference from the 0.71 and 0.98 ms of `010daad7` is the machine's or predates this release.
+
+## An earlier build of release 0.3.0
 
 ### Runs
 
