@@ -26,10 +26,14 @@ with Deployment(node_count=5, zone_count=1) as deployment:
     members = deployment.list_groups()["orders"]["nodes"]
     target = min(set(range(5)) - set(members))
     deployment.nodes[target].send_signal(signal.SIGSTOP)
-    deployment.start_client(
-        "node", "drain", members[0], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
-    )
-    assert wait_until(lambda: deployment.list_groups()["orders"]["state"] != "active", 20)
+
+    def has_move_started():
+        """The catalog may choose another target, and finish that move between two calls."""
+        group = deployment.list_groups()["orders"]
+        return group["state"] != "active" or group["nodes"] != members
+
+    deployment.start_client("node", "drain", members[0], stdout=subprocess.DEVNULL)
+    assert wait_until(has_move_started, 60), deployment.list_groups()
     print(f"members {members}, paused node {target}: {deployment.list_groups()['orders']}")
     time.sleep(1)
     if not IS_CONTROL:

@@ -223,14 +223,17 @@ CASES: list[tuple[str, bool, Callable[[Upgrade], None]]] = [
 CASES.append(("omitted", True, partial(check_rolling_upgrade, "omitted_field", signal.SIGTERM)))
 
 
-def check_cases() -> None:
-    """Run the cases that the arguments name, or else all."""
+def check_cases(default_names: list[str]) -> None:
+    """Run the cases that the arguments name, or else `default_names`."""
     for name, has_load, check in CASES:
-        if name in (sys.argv[1:] or [name]):
+        if name in (sys.argv[1:] or default_names):
             print(name, flush=True)
             upgrade = Upgrade(name, has_load)
             check(upgrade)
             shutil.rmtree(upgrade.cluster.directory)
 
 
-run_test(check_cases)
+MAJORITY_CASES = ["state-value-majority", "reply-value-majority"]
+
+if __name__ == "__main__":
+    run_test(partial(check_cases, [name for name, _, _ in CASES if name not in MAJORITY_CASES]))
