@@ -2,21 +2,13 @@
 
 import os
 import re
-import socket
 import subprocess
 import sys
 import tempfile
 import traceback
 
-
-def find_free_ports(port_count):
-    sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(port_count)]
-    for udp_socket in sockets:
-        udp_socket.bind(("127.0.0.1", 0))
-    ports = [udp_socket.getsockname()[1] for udp_socket in sockets]
-    for udp_socket in sockets:
-        udp_socket.close()
-    return ports
+sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "common"))
+from preconditions import allocate_ports
 
 
 class LocalCluster:
@@ -25,7 +17,7 @@ class LocalCluster:
         self.directory = tempfile.TemporaryDirectory()
         self.config = os.path.join(self.directory.name, "cluster.toml")
         self.replicas = {}
-        addresses = enumerate(zip(hosts, find_free_ports(3), strict=False))
+        addresses = enumerate(zip(hosts, allocate_ports(3), strict=False))
         locations = [f"--replica={host}:{port},zone={zone}" for zone, (host, port) in addresses]
         subprocess.run(
             [self.binary, "init", self.directory.name, *locations], check=True, capture_output=True

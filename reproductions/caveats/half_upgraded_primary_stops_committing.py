@@ -21,7 +21,7 @@ def check_commits():
         (cluster.start_replica if IS_CONTROL else cluster.start_other_build)(replica)
         cluster.wait_until_ready()
     cluster.run_command("submit", REQUEST)
-    cluster.run_command("handover", "--to", 0)
+    cluster.move_primary(0)
     cluster.wait_until_ready()
     for replica in UNREACHABLE_REPLICAS:
         cluster.replicas[replica].send_signal(signal.SIGSTOP)

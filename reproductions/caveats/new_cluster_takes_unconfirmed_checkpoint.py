@@ -42,8 +42,7 @@ def check_balance(case):
     for replica in range(3):
         cluster.start_with_faulty_disk(replica, FEE="0" if replica or IS_CONTROL else "7")
     cluster.wait_until_ready()
-    if cluster.find_primary() != 0:
-        cluster.run_command("handover", "--to", 0)
+    cluster.move_primary(0)
     cluster.set_disk_fault([1, 2], "slow_chunks")
     cluster.run_command("submit", 100)
     # A checkpoint without a digest is saved after a minute.

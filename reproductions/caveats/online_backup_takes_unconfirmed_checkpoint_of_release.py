@@ -27,8 +27,7 @@ def check_balance():
     for replica in range(3):
         cluster.start_with_faulty_disk(replica, FEE="0" if replica else "7")
     cluster.wait_until_ready()
-    if cluster.find_primary() != 0:
-        cluster.run_command("handover", "--to", 0)
+    cluster.move_primary(0)
     cluster.set_disk_fault([1, 2], "slow_chunks")
     cluster.run_command("submit", 100)
     print("replica 1 answers", cluster.read_from(1))

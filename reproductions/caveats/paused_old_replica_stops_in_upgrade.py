@@ -19,8 +19,7 @@ def check_old_replica():
         cluster.stop_replicas([replica], signal.SIGTERM)
         cluster.start_other_build(replica)
         cluster.wait_until_ready()
-    if cluster.find_primary() == 2:
-        cluster.run_command("handover", "--to", 0)
+    cluster.move_primary(0)
     if not IS_CONTROL:
         cluster.replicas[2].send_signal(signal.SIGSTOP)
     time.sleep(2)

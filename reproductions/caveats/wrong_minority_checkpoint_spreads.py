@@ -17,8 +17,7 @@ def check_balances():
     for replica in 1, 2:
         cluster.start_with_faulty_disk(replica)
     cluster.wait_until_ready()
-    if cluster.find_primary() != 0:
-        cluster.run_command("handover", "--to", 0)
+    cluster.move_primary(0)
     cluster.set_disk_fault([1, 2], "slow_chunks")
     checkpoint_count = int(os.environ.get("CHECKPOINT_COUNT", 2))
     for _ in range(checkpoint_count):

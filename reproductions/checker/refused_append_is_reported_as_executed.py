@@ -14,6 +14,16 @@ import vsrlog
 IS_CONTROL, USES_MISMATCH = os.environ.get("CONTROL") == "1", os.environ.get("MODE") == "mismatch"
 
 
+async def open_session(client, position):
+    """Stores an offset. The low limit may drop the reply to this call too, and a repetition is harmless."""
+    for _ in range(10):
+        try:
+            return await client.store_offset("consumer", position)
+        except vsrlog.Error as error:
+            print(f"store_offset is repeated after {error!r}")
+    raise RuntimeError("store_offset failed 10 times")
+
+
 async def run_appends(cluster):
     client = await vsrlog.AsyncLogClient.connect(cluster.config_path, timeout=20)
     first_position = await client.append(b"first")
@@ -24,8 +34,8 @@ async def run_appends(cluster):
         await vsrlog.AsyncLogClient.connect(cluster.config_path, timeout=20) for _ in range(100)
     ]
     for _ in range(8):
-        await asyncio.gather(*(it.store_offset("consumer", first_position) for it in others))
-        await client.store_offset("consumer", first_position)
+        await asyncio.gather(*(open_session(it, first_position) for it in others))
+        await open_session(client, first_position)
         await asyncio.sleep(0.1)
         cluster.set_links(
             {

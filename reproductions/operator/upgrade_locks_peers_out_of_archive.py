@@ -66,7 +66,7 @@ def run_scenario(directory):
         start_replica(cluster, replica_id)
     cluster.wait_until_ready()
     expected = append_records(cluster)
-    cluster.run_checked("handover", "--to", 1)
+    cluster.move_primary(1)
     expected += append_records(cluster)
     if not wait_until(lambda: not list(cluster.directory.glob("*/history/*/000000000000")), 30):
         raise SetupError("the replicas have not freed segment 0")

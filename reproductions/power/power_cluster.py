@@ -10,7 +10,6 @@ import random
 import re
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
@@ -22,6 +21,8 @@ from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).absolute().parent
 sys.path.append(str(SOURCE_DIRECTORY.parent / "restore"))
+sys.path.append(str(SOURCE_DIRECTORY.parent / "common"))
+from preconditions import allocate_ports
 from support import ProductFault, find_release_binary
 
 IS_CONTROL = os.environ.get("CONTROL") == "1"
@@ -210,10 +211,7 @@ class Cluster:
             list(range(replica_count)),
             {},
         )
-        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in self.replicas]
-        self.ports = [listener.getsockname()[1] for listener in listeners]
-        for listener in listeners:
-            listener.close()
+        self.ports = allocate_ports(replica_count)
         self.locations = [
             f"--replica=127.0.0.1:{port},zone={replica % 3}"
             for replica, port in enumerate(self.ports)

@@ -11,6 +11,9 @@ import tempfile
 import traceback
 import urllib.request
 
+sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "common"))
+from preconditions import move_primary
+
 
 class SetupError(Exception):
     pass
@@ -70,6 +73,9 @@ class LocalCluster:
 
     def wait_until_ready(self):
         self.run_command("status", "--wait-s", 90)
+
+    def move_primary(self, replica):
+        move_primary(lambda *arguments: self.run_command(*arguments, is_required=False), replica)
 
     def get_log_path(self, replica):
         return f"{self.directory}/replica-{replica}.log"

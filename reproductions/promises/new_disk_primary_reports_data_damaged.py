@@ -87,7 +87,7 @@ def check_retry(directory, is_control):
     )
     while is_control and get_missing_mib():
         time.sleep(0.2)
-    cluster.run_command("handover", "--to", NEW_DISK_REPLICA)
+    cluster.move_primary(NEW_DISK_REPLICA)
     time.sleep(0.3)
     if not is_control and not get_missing_mib():
         raise SetupError("the copy ended before the retry")

@@ -2,15 +2,16 @@
 
 import json
 import os
-import random
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
 import time
 import traceback
+
+sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "common"))
+from preconditions import allocate_ports, move_primary
 
 IS_CONTROL = os.environ.get("CONTROL") == "1"
 BINARY_DIRECTORY = os.path.realpath(os.environ.get("BIN_DIR", "target/release"))
@@ -51,15 +52,7 @@ def wait_until(condition, timeout_s, description=None):
 
 
 def find_base_port(port_count):
-    while True:
-        base_port = random.randrange(20000, 30000)
-        try:
-            for port in range(base_port, base_port + port_count):
-                with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-                    probe.bind(("127.0.0.1", port))
-            return base_port
-        except OSError:
-            continue
+    return allocate_ports(port_count)[0]
 
 
 class Cluster:
@@ -157,6 +150,9 @@ class Cluster:
             ]
 
         return wait_until(list_primaries, 30, "no replica is the primary")[0]
+
+    def move_primary(self, replica):
+        move_primary(lambda *arguments: self.run_command(*arguments, check=False), replica)
 
     def take_checkpoint(self):
         """Wait until every running replica of a typed service has saved a new checkpoint."""

@@ -55,17 +55,16 @@ def reproduce_bug(is_control):
             cluster.start_replica(replica)
         repeat_bootstrap()
         is_ready = cluster.wait_until_ready(15)
-        ready_count = sum(
-            cluster.fetch_page(replica, "ready")[0] == 200 for replica in cluster.replicas
-        )
-        has_exited = cluster.processes[faulty_replica].poll() is not None
-        detail = (
-            f"; replica {faulty_replica} exits at every start with {cluster.read_log(faulty_replica).splitlines()[-1]!r}"
-            * has_exited
-        )
+        ready_count = 0
+        for replica in cluster.replicas:
+            if cluster.fetch_page(replica, "ready")[0] == 200:
+                ready_count += 1
+            else:
+                exit_code = cluster.processes[replica].poll()
+                print(f"replica {replica} has exit_code={exit_code}:\n{cluster.read_log(replica)}")
         return (
             not is_ready,
-            f"expected 6 ready replicas after a restart and a repeated `bootstrap`; {ready_count} are ready{detail}",
+            f"expected 6 ready replicas after a restart and a repeated `bootstrap`; {ready_count} are ready",
         )
 
 

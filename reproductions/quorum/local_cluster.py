@@ -4,27 +4,22 @@ import os
 import re
 import shutil
 import signal
-import socket
 import subprocess
+import sys
 import tempfile
 import time
 import traceback
 import urllib.error
 import urllib.request
 
+sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "common"))
+from preconditions import allocate_ports
+
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 class SetupError(Exception):
     pass
-
-
-def allocate_ports(count):
-    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
-    ports = [listener.getsockname()[1] for listener in sockets]
-    for listener in sockets:
-        listener.close()
-    return ports
 
 
 def wait_until(predicate, timeout_s):

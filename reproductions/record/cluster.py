@@ -15,6 +15,9 @@ import time
 import urllib.error
 import urllib.request
 
+sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "common"))
+from preconditions import move_primary
+
 NODE_COUNT, FIRST_CLIENT, MONITOR = 32, 20, 31
 LINK_FIELDS = [
     "loss_permille",
@@ -258,6 +261,9 @@ class Cluster:
             if (metrics := self.get_metrics(replica)).get("primary")
         ]
         return max(views)[1] if views else None
+
+    def move_primary(self, replica):
+        move_primary(self.run_command, replica)
 
     def wait_until_ready(self, timeout_s, replicas=None):
         deadline = time.monotonic() + timeout_s

@@ -10,7 +10,7 @@ CONTROL=1 kills the full backup before the links are cut.
 
 import time
 
-from cluster import Cluster, SetupError, run_reproduction
+from cluster import Cluster, run_reproduction
 
 import vsrlog
 
@@ -26,9 +26,7 @@ def check_commits(is_control):
             client.append(bytes(100_000))
             time.sleep(0.01)
         cluster.fill_disk(backup)
-        cluster.run_command("handover", "--to", primary)
-        if cluster.find_primary() != primary:
-            raise SetupError(f"replica {primary} is not the primary")
+        cluster.move_primary(primary)
         if is_control:
             cluster.stop_replica(backup)
         cluster.set_links(

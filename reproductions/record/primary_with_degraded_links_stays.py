@@ -10,7 +10,7 @@ CONTROL=1 cuts those links completely.
 import os
 import time
 
-from cluster import Cluster, SetupError, run_reproduction
+from cluster import Cluster, run_reproduction
 
 import vsrlog
 
@@ -21,11 +21,9 @@ def check_commits(is_control):
     ) as cluster:
         cluster.start_replicas()
         time.sleep(3)
-        cluster.run_command("handover", "--to", 0)
         client = vsrlog.LogClient.connect(cluster.get_config_path(20), timeout=30)
         client.append(b"first")
-        if cluster.find_primary() != 0:
-            raise SetupError("replica 0 is not the primary")
+        cluster.move_primary(0)
         fields = (
             dict(loss_permille=1000)
             if is_control

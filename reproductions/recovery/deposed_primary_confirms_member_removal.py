@@ -32,7 +32,7 @@ def test():
         for replica in replicas:
             cluster.replicas[replica].send_signal(signal_number)
 
-    cluster.run_command("handover", "--to", 0)
+    cluster.move_primary(0)
     send_signal([0], signal.SIGSTOP)
     time.sleep(15)
     if (

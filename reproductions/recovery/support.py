@@ -11,6 +11,9 @@ import tempfile
 import time
 import traceback
 
+sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "common"))
+from preconditions import move_primary
+
 IS_CONTROL = os.environ.get("CONTROL") == "1"
 BINARY_DIRECTORY = os.path.realpath(os.environ.get("BIN_DIR", "target/release"))
 work_directory = tempfile.mkdtemp()
@@ -156,6 +159,9 @@ class Cluster:
             return match and [int(match[1])]
 
         return wait_until(parse_status, 30, "no primary")[0]
+
+    def move_primary(self, replica):
+        move_primary(lambda *arguments: self.run_command(*arguments, check=False), replica)
 
     def append_records(self, records, **options):
         """Returns the position of the last record."""
