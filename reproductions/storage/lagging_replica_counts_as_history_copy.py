@@ -5,17 +5,16 @@ Steps, with three replicas of the plain log and `transfer_rate_mib_s = 16`, whic
    With CONTROL=1, replica 2 is then stopped.
 2. Read the number of copies of the history from `status`.
 3. Run `member replace` for the backup among replicas 0 and 1, and start the new replica 3.
-4. As soon as the command has succeeded, pause replica 3, and compare the history files of the remaining voters.
+4. As soon as the command has succeeded, pause replica 3, and compare the segments of the remaining voters.
 Expected: `status` reports 2 copies, and after the removal every segment is on at least 2 remaining voters.
 """
 
-import filecmp
 import glob
-import os
 import signal
 import subprocess
 import time
 
+from history_files import read_segment
 from storage_cluster import IS_CONTROL, Cluster, ProductFault, log_message, run_test, wait_until
 
 
@@ -71,15 +70,12 @@ def check_replacement():
             paths = glob.glob("history/*/*", root_dir=source)
             names = {path.split(".")[0] for path in paths}
 
-            def has_copy(name, other):
-                # A linked segment is a map and links to the replica's own log, so its files differ.
-                if any(os.path.exists(f"{root}/{name}.map") for root in (source, other)):
-                    return any(os.path.exists(f"{other}/{name}{end}") for end in ("", ".map"))
-                return os.path.exists(f"{other}/{name}") and filecmp.cmp(
-                    f"{source}/{name}", f"{other}/{name}", False
-                )
+            def has_copy(name):
+                blocks = read_segment(f"{source}/{name}")
+                return blocks and any(read_segment(f"{other}/{name}") == blocks for other in others)
 
-            single_count = sum(not any(has_copy(name, other) for other in others) for name in names)
+            assert names, "the primary has no segment"
+            single_count = sum(not has_copy(name) for name in names)
             if single_count:
                 faults.append(
                     f"replica {1 - primary} was removed while {single_count} of {len(names)} segments were on only one remaining voter"

@@ -5,7 +5,6 @@ The backup runs while that replica still replays its peers' log. The control tak
 
 import shutil
 import signal
-import time
 
 from store_cluster import Cluster, create_put, run_reproduction, wait_until
 
@@ -35,20 +34,10 @@ def reproduce(is_control: bool, changes_executable: bool = True) -> str | None:
         if changes_executable:
             cluster.install_build(EXPIRY_FEE="1000")
         cluster.start_all()
-        end_time = time.monotonic() + 50
-        while time.monotonic() < end_time:
-            if cluster.list_exited_replicas():
-                print(cluster.read_log(cluster.list_exited_replicas()[0], 1))
-                return None if changes_executable else "the only executable was refused"
-            waiting_ops = cluster.list_waiting_ops()
-            if fees := cluster.read_query("Fees"):
-                if fees == [0, 1]:
-                    return None
-                return f"expected a refusal or the acknowledged fees [0, 1], and read {fees}"
-            # The replay has made no progress during the whole timeout of the read.
-            if waiting_ops and waiting_ops == cluster.list_waiting_ops():
-                return None if changes_executable else "the only executable was refused"
-        raise TimeoutError("the restored cluster neither refused nor answered within 50 s")
+        if changes_executable:
+            return cluster.check_restored_fees([0, 1])
+        if (fees := cluster.read_fees_or_refusal()) != [0, 1]:
+            return f"expected the fees [0, 1] from the only executable, and read {fees}"
 
 
 if __name__ == "__main__":

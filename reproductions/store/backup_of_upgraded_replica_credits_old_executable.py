@@ -4,7 +4,6 @@ A replica returns after an orderly upgrade, and is backed up while it catches up
 """
 
 import signal
-import time
 
 from store_cluster import Cluster, create_put, run_reproduction, wait_until
 
@@ -37,19 +36,7 @@ def reproduce(is_control: bool) -> str | None:
         print(result.stdout, result.stderr)
         cluster.install_build()
         cluster.start_all()
-        end_time = time.monotonic() + 50
-        while time.monotonic() < end_time:
-            if cluster.list_exited_replicas():
-                return print(cluster.read_log(cluster.list_exited_replicas()[0], 1))
-            waiting_ops = cluster.list_waiting_ops()
-            if fees := cluster.read_query("Fees"):
-                if fees == [0, 1000]:
-                    return None
-                return f"expected a refusal or the acknowledged fees [0, 1000], and read {fees}"
-            # The replay has made no progress during the whole timeout of the read.
-            if waiting_ops and waiting_ops == cluster.list_waiting_ops():
-                return None
-        raise TimeoutError("the restored cluster neither refused nor answered within 50 s")
+        return cluster.check_restored_fees([0, 1000], EXPIRY_FEE="1000")
 
 
 run_reproduction(reproduce)

@@ -116,13 +116,37 @@ class Cluster:
             if replica.get("status")
         ]
 
-    def list_waiting_ops(self):
-        """Return the applied op of each replica, provided that all wait for the check of their replay."""
+    def is_replay_refused(self):
+        """Return whether each replica reports that it cannot confirm its replay."""
         report = json.loads(self.run_command("status", "--json", check=False).stdout or "{}")
         statuses = [replica["status"] or {} for replica in report.get("replicas", [])]
         kinds = {(status.get("wait_reason") or {}).get("kind") for status in statuses}
-        is_waiting = kinds <= {"replay_check", "outvoted"}
-        return [status["applied_op"] for status in statuses if is_waiting]
+        return bool(kinds) and kinds <= {"replay_check", "outvoted"}
+
+    def read_fees_or_refusal(self):
+        """Return the first answer to `Fees` within 50 s, or None if the replicas refuse their replay that long."""
+        end_time = time.monotonic() + 50
+        while time.monotonic() < end_time:
+            if exited_replicas := self.list_exited_replicas():
+                return print(self.read_log(exited_replicas[0], 1))
+            if fees := self.read_query("Fees"):
+                return fees
+        if not wait_until(self.is_replay_refused, 30):
+            raise TimeoutError(f"neither an answer nor a refusal:\n{self.get_status_text()}")
+
+    def check_restored_fees(self, expected_fees, **original_build):
+        """Return a failure unless the running build answers expected_fees, or refuses and original_build does.
+
+        The second start tells a refusal from a hang of the replay.
+        """
+        if (fees := self.read_fees_or_refusal()) is None:
+            print(self.get_status_text())
+            self.stop_all(signal.SIGKILL)
+            self.install_build(**original_build)
+            self.start_all()
+            fees = self.read_fees_or_refusal()
+        if fees != expected_fees:
+            return f"expected the acknowledged fees {expected_fees}, and read {fees}"
 
     def submit_requests(self, *requests):
         return self.run_command("submit", *map(json.dumps, requests)).stdout
