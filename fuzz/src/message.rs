@@ -1,4 +1,4 @@
-//! Messages. The offsets are those of `docs/wire-format.md`.
+//! Messages. The offsets are those of `vsrlog_format::message::Header`.
 
 use bytes::Bytes;
 use vsrlog_format::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};

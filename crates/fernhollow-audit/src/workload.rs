@@ -16,7 +16,7 @@ const LONG_LIVED_INTERVAL: u64 = 64;
 /// Marks the ids of those batches, which the checker never forgets.
 pub(crate) const LONG_LIVED_ID_BIT: u128 = 1 << 79;
 
-/// The function `mix` of `docs/ledger-format.md`, which is a bijection.
+/// The function `mix` of `fernhollow::wire`, which is a bijection.
 pub(crate) fn mix_bits(mut value: u64) -> u64 {
     value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

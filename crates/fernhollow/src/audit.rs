@@ -1,6 +1,20 @@
 //! The audit log: who has changed accounts, controls, grants and settings.
 //!
 //! The history stores an [`AuditAction`] with `postcard`, so its variants are only ever appended.
+//!
+//! `fernhollow audit` prints these actions:
+//!
+//! | `action` | Further fields |
+//! |---|---|
+//! | `create_account` | `account_id`, `ledger`, `code`, `flags`, `user_data` |
+//! | `update_account` | `account_id`, `ledger`, and the new `overdraft_limit`, `version` and `flags` |
+//! | `set_grant`, `remove_grant` | `subject`, and for a new grant its `permissions` and `ledgers`, of which none stands for all |
+//! | `revoke_key` | `owner`, and the SHA-256 `fingerprint` of the public key |
+//! | `run_command` | The `description` of a change of the membership, a handover or a reset of log time |
+//! | `set_limits` | `max_hold_count`, `max_reference_count`, `reference_age_s` |
+//! | `start_import`, `cancel_import` | `job_id`, and for a start its `row_count` |
+//! | `delete_history` | `before_op` |
+//! | `import_log`, `index_history` | For an import, its `first_op` and `last_op` |
 
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Serialize, Serializer};
@@ -65,7 +79,7 @@ pub enum AuditAction {
 }
 
 impl AuditAction {
-    /// Returns the name in `docs/access.md`.
+    /// Returns the name that `fernhollow audit` prints.
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::CreateAccount(_) => "create_account",

@@ -1,4 +1,4 @@
-//! Plain copies of the ledger's records (`docs/ledger-format.md`), and the history of a run: what each
+//! Plain copies of the ledger's records (`fernhollow::wire`), and the history of a run: what each
 //! client sent and got back, and when. The harness shares no code with the ledger that it checks.
 //!
 //! A history does not hold batches. It holds a small description `D` of each, from which the load

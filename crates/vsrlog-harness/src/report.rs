@@ -1,5 +1,14 @@
 //! The result of a run: metrics, their comparison with `[expect]`, and the text summary.
-//! `docs/scenarios.md` defines the main metrics exactly.
+//!
+//! A figure that the run did not measure is `null`, and misses any bound.
+//!
+//! | Figure | Meaning |
+//! |---|---|
+//! | `p50_ms`, `p99_ms`, `p999_ms`, `max_ms` | The latency from the intended send time to the reply. Each is computed per request and per transfer, and the worse value counts. It excludes the time to encode a batch, which is `encoding_p50_ms`. |
+//! | `commit_gap_ms` | The longest time without any reply while a write was waiting. For `kill_with_backlog`, it starts at the kill, and replies to the backlog do not end it. |
+//! | `longest_wait_ms` of each fault | The longest latency of any write from the fault's start until it has ended and the next one starts. It shows a fault that delays only some clients, which `commit_gap_ms` does not. `median_longest_wait_ms` is the median over the faults. |
+//! | `recovery_s` | The longest time from a fault's start, or a `load` fault's end, until latency has recovered. That is the start of five consecutive seconds with at most twice the p99 from before the faults. |
+//! | `failed_requests` | Requests with an error, or without a reply in 120 s. Any of them fails the run. |
 
 use std::collections::BTreeMap;
 use std::fmt;

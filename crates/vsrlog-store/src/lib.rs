@@ -10,6 +10,13 @@
 //! The changes of a checkpoint enter the store as the first step of the next one, when it is known to be saved. So after
 //! any crash the store has the state of the saved checkpoint or of its predecessor, and a *marker* in it says which.
 //! `journal/embedded-store.md` has the alternatives.
+//!
+//! A checkpoint follows 32,000 requests, or 16 MiB of requests or of changes. The changes of up to three checkpoints stay in
+//! memory, and those that exceed their share of the memory limit spill to temporary files in the data directory. A checkpoint
+//! hashes each changed page of about 64 KiB, so scattered changes cost more than adjacent ones. A read fetches up to 16
+//! adjacent entries or 2 KiB, for which the replica keeps one key and 24 bytes in memory. The store keeps 64 MiB of events.
+//!
+//! `cargo run --release -p vsrlog-cli --example measure_store` measures restarts and watches.
 
 #![forbid(unsafe_code)]
 

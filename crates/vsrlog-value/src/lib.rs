@@ -3,7 +3,27 @@
 //! A restored state must equal the captured one, so the encoding keeps every distinction of the
 //! `serde` data model that a type can observe. CBOR and MessagePack do not: they read `Some(None)`
 //! back as `None`. Fields and variants are stored by name, and a stored field that the type lacks is
-//! an error. `docs/disk-format.md` has the bytes, and `journal/value-encoding.md` the alternatives.
+//! an error. `journal/value-encoding.md` has the alternatives.
+//!
+//! A `serde` value is a tag byte and its content. A varint has 7 bits per byte, the lowest first, and at most 128 bits. A
+//! *name* is the varint 19, a varint size and UTF-8 at its first occurrence, and afterwards the varint 20 + n for the name with
+//! index n. Newtype structs are their content, and types choose their human-readable form.
+//!
+//! | Tag | Value | Content |
+//! |---|---|---|
+//! | 0, 1, 2 | Unit, false, true | |
+//! | 3 | `u8` | The byte |
+//! | 4, 5 | Another integer, not negative or negative | A varint of the value, or of -1 minus the value |
+//! | 6, 7 | `f32`, `f64` | The IEEE 754 bytes |
+//! | 8, 9 | A string or `char`, a byte string | A varint size and the bytes |
+//! | 10, 11 | `None`, `Some` | Nothing, or a value |
+//! | 12 | A sequence or tuple | Values, then the byte 18 |
+//! | 13 | A sequence or tuple of only `u8` | A varint size and the bytes |
+//! | 14, 15 | A map, a struct | Keys or names, each with its value, then the byte 18 |
+//! | 16, 17 | A unit variant, another variant | A name; for 17, then a value |
+//! | 19 | A `HashSet`, or a `BTreeSet` whose elements have names. A checkpoint in format 2 has tag 12 instead. | Values, then the byte 18 |
+//! | 20 | The name of a field as the key of a map, as with `flatten`. Earlier data has tag 8 instead. | As for tag 8 |
+//! | 21 | An outermost value that its type decodes in another order, and considers equal | The value |
 
 #![forbid(unsafe_code)]
 

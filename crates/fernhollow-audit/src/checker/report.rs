@@ -1,4 +1,23 @@
-//! The checks by name, and the result of a run. `docs/audit.md` describes each check.
+//! The checks by name, and the result of a run.
+//!
+//! Every reply names its op, so the checker needs no search for a linearization, and replays the calls in op order. It finds
+//! the position of a failed write by looking up its first transfer id.
+//!
+//! | Check | Fails if |
+//! |---|---|
+//! | `OneOrder`, `Agreement` | Two calls have one position, or the replicas differ. |
+//! | `Durability` | An acknowledged write is missing. |
+//! | `AtMostOnce`, `NotExecuted` | A write executed twice, or executed although its error said otherwise. |
+//! | `SessionOrder`, `RealTimeOrder` | The op order contradicts a session's order, or real time. |
+//! | `WriteResults`, `ReadValues`, `MinimumOp` | A result or a read differs from the replay, or `read_at` answers from too early an op. |
+//! | `Conservation`, `Expiry` | Debits and credits differ, or a hold ends twice or too early. |
+//! | `Timestamps` | A timestamp decreases, or is over a minute from the clients' clock. |
+//! | `Export`, `Subscription`, `History` | An op is missing, repeated or different in a stream, or in any member's final export. |
+//! | `Recovery`, `NoCrash` | A replica is not verified and repaired within `--recovery-timeout-s`, or exits by itself. |
+//! | `Availability` | No write is acknowledged for `--max-gap-ms` although the clients reach a quorum. |
+//! | `Bounds` | A replica exceeds `--max-memory-mib` or `--max-disk-mib`. |
+//!
+//! `Availability` and `Recovery` rely on the replicas' own status reports.
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -30,7 +30,7 @@ pub(super) const FAULTS: &[Fault] = &[
 /// They have a schedule of their own, so that they overlap the others.
 pub(super) const PATH_FAULTS: &[Fault] = &[("link cap", cap_links), ("MTU change", change_mtu)];
 
-/// The size of a transfer in a request, by `docs/ledger-format.md`, at most.
+/// The size of a transfer in a request, by `fernhollow::wire`, at most.
 const TRANSFER_BYTES: u64 = 64;
 /// At this rate, five copies of the largest batch take half a second.
 const MIN_CAP_BYTES_PER_S: u64 = 5_000_000;

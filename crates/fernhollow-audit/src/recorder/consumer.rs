@@ -135,7 +135,7 @@ fn digest_record(record: &Record) -> Option<StreamItem> {
     })
 }
 
-/// Hashes the ids and amounts of a request, which "Packed items" in `docs/ledger-format.md` specifies.
+/// Hashes the ids and amounts of a request, which "Packed items" in `fernhollow::wire` specifies.
 fn digest_request(mut bytes: &[u8]) -> Option<Digest> {
     let item_count = u32::from_le_bytes(bytes.split_off(..8)?[4..].try_into().ok()?) as usize;
     let side_bitmap = bytes.split_off(..(2 * item_count).div_ceil(8))?;

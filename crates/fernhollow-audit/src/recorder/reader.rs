@@ -18,7 +18,7 @@ use crate::workload::{MAX_BATCH_SIZE, create_account, sample_account_id};
 
 const MAX_READ_INTERVAL_MS: u64 = 40;
 const IDS_PER_READ: usize = 8;
-/// The request `get_summary` of `docs/ledger-format.md`, for the calls that `LedgerClient` lacks.
+/// The request `get_summary` of `fernhollow::wire`, for the calls that `LedgerClient` lacks.
 const SUMMARY_REQUEST: &[u8] = &[1, 5, 0, 0, 0, 0, 0, 0];
 const REPLY_HEADER_SIZE: usize = 40;
 const MAX_PAST_READ_COUNT: usize = 256;

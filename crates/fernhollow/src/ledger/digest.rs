@@ -1,4 +1,4 @@
-//! The balance digest of `docs/ledger-format.md`.
+//! The balance digest of [`crate::wire`].
 //!
 //! It is linear in the totals, so a transfer updates it without reading anything else, and it is a sum
 //! over accounts, so it does not depend on their order in any table.

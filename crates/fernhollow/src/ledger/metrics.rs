@@ -78,7 +78,7 @@ impl Collector for LedgerMetrics {
 }
 
 impl Ledger {
-    /// Adds the ledger's metrics to `registry`, with the prefix `fernhollow`. `docs/ledger.md` lists them.
+    /// Adds the ledger's metrics to `registry`, with the prefix `fernhollow`.
     pub fn register_metrics(&mut self, registry: &mut Registry) {
         let metrics = Arc::new(LedgerMetrics {
             result_counts: std::array::from_fn(|_| AtomicU64::default()),

@@ -3,6 +3,260 @@
 //!
 //! Requests are stored in the log, so the meaning of a version never changes. A body can start at
 //! any address, which is why decoded items are [`Unalign`]ed.
+//!
+//! # Records
+//!
+//! All integers are unsigned and little-endian, and a field without a type is a u64. Fields are in the order listed, without
+//! padding. Flags are listed from bit 0, and the other bits are reserved. `docs/ledger.md` and `docs/ledger-format.md` have the
+//! rules.
+//!
+//! | Record | Fields |
+//! |---|---|
+//! | **Account**, 32 bytes | `id` (u128), `ledger` (u32), `code` (u16), `flags` (u16), `user_data` |
+//! | **Controls**, 16 bytes | `overdraft_limit`, `version` (u32), `flags` (u32) |
+//! | **AccountState**, 112 bytes | Account, the u128 totals `debits`, `credits`, `debits_pending` and `credits_pending`, Controls |
+//! | **Transfer**, 112 bytes | `id`, `debit_account_id` and `credit_account_id` (u128 each), `amount`, `ledger` (u32), `code` (u16), `flags` (u16), `pending_id` (u128), `reference` (u128), `user_data`, `timeout_s` (u32), `value_date` (u32) |
+//! | **Limits**, 24 bytes | `max_hold_count`, `max_reference_count`, `reference_age_s` |
+//!
+//! | Record | Flags |
+//! |---|---|
+//! | Account | `debits_must_not_exceed_credits`, `credits_must_not_exceed_debits`, `linked` (not stored), `accepts_overdraft` |
+//! | Controls | `debits_frozen`, `credits_frozen`, `closed`, `overdraft_granted` |
+//! | Transfer | `linked`, `pending`, `post_pending`, `void_pending`, `keep_open`, `balancing_debit`, `balancing_credit`, `unique_reference`, `allow_overdraft`, `expired` (reserved in requests) |
+//!
+//! The totals and controls of a new account are zero. A hold with a `timeout_s` of zero never expires. No rule reads
+//! `value_date`, which by convention is the decimal number YYYYMMDD. The *id time* of a transfer is `id >> 80`, in Unix
+//! milliseconds.
+//!
+//! The last 48 bytes of a Transfer are its six *optional words*. A transfer is *plain* if those are zero and it has no flag but
+//! `linked`.
+//!
+//! # Requests and replies
+//!
+//! A request is an 8-byte header and `item_count` items. One write request is one op. The ledger sees the batches that a client
+//! has coalesced into a request as one batch.
+//!
+//! | Field | Type | Meaning |
+//! |---|---|---|
+//! | `version` | u8 | 1. |
+//! | `operation` | u8 | See below. |
+//! | `options` | u16 | Zero if all transfers are plain. Otherwise bit 0 is set, and bit `1 + i` says that the request has optional word `i`. |
+//! | `item_count` | u32 | 1 to 8,000, unless the operation takes no item or exactly one. |
+//!
+//! Requests stay in the log, so an entry keeps the rules under which it was written. Release 0.1.0 knew only the operations 1
+//! to 6.
+//!
+//! | `operation` | Name | Sent as | Request item | Reply item |
+//! |---|---|---|---|---|
+//! | 1 | `create_accounts` | write | Account | Result, packed |
+//! | 41 | `create_packed_accounts` | write | Account, packed | Result, packed |
+//! | 2 | `create_transfers` | write | Transfer, packed | Result, packed |
+//! | 3 | `lookup_accounts` | read | u128 id | AccountState |
+//! | 4 | `lookup_transfers` | read | u128 id | TransferState |
+//! | 5 | `get_summary` | read | none | one Summary |
+//! | 6 | `prefetch_transfers` | write | u128 id | none; `item_count` is 0 |
+//! | 14 | `find_stored_ids` | read | u128 id | u8: 1 if this replica would read its disk for the id, else 0 |
+//! | 20 | `update_accounts` | write | u128 id, and Controls with the expected version | Result, packed |
+//! | 21 | `set_table_limits` | write | one Limits | none |
+//! | 22 | `get_table_usage` | read | none | the u128 sum of all pending debits; the u64 counts of open holds, references and expired holds; Limits |
+//! | 23 | `lookup_holds` | read | u128 id | the first 64 bytes of a Transfer with the remaining amount and no flags, the u64 `expiry_time_ns` and 8 zero bytes; or zeros |
+//! | 24 | `lookup_references` | read | u128 reference, u32 ledger, 12 zeros | u128 transfer id, or zero |
+//! | 31 | `create_guarded_transfers` | write | one item: u128 `required_id`, u128 `forbidden_id`, and a whole `create_transfers` request | as for that request |
+//! | 32 | `replace_table_limits` | write | one item: the expected Limits, and the new Limits | none |
+//! | 33 | `list_holds` | read | one item: u128 account id or zero, u128 `after_id`, `first_bucket`, `max_count` | up to `max_count` holds as for `lookup_holds`, and then the next bucket, or zero after the last |
+//! | 50 | `change_grant` | write | One `GrantChange`, in `postcard` | None |
+//! | 51 | `list_grants` | read | None | The map of grants, in `postcard` |
+//! | 52 | `list_events` | read | One `AuditQuery`, in `postcard` | One `EventPage`, in `postcard` |
+//! | 53 | `lookup_callers` | read | u64 op, ascending | One `CallerPage`, in `postcard` |
+//!
+//! Operations 31 and 32 need version 2 of the ledger. `fernhollow limits` uses the second, so that concurrent commands keep
+//! each other's changes.
+//!
+//! Every entry of release 0.3.0 or later has the rules of version 3, even while a member that is down delays its activation.
+//! Before version 3, `accepts_overdraft` and `overdraft_granted` are reserved flags, and every client may exceed or raise any
+//! limit.
+//!
+//! The other operations are those of import jobs, and requests for the history.
+//!
+//! A reply is a 40-byte header and one item per request item, in the same order.
+//!
+//! | Field | Type | Meaning |
+//! |---|---|---|
+//! | `version` | u8 | 1. |
+//! | `status` | u8 | 0, or the reason for which the whole request was refused. |
+//! | `reserved` | u16 | Zero. |
+//! | `item_count` | u32 | 0 if the request was refused. |
+//! | `timestamp_ns` | u64 | The log timestamp of the latest write that was not refused, which may be this request. |
+//! | `window_start_ms` | u64 | The first id time in the id window. |
+//! | `window_end_ms` | u64 | The last id time in the id window. |
+//! | `write_op` | u64 | The op of that write. |
+//!
+//! A refused request changes nothing. The first condition that holds decides:
+//!
+//! | `status` | Name | Condition |
+//! |---|---|---|
+//! | 10 | `data_damaged` | An id of `create_transfers` needs a block of the history that every member and the archive lack. While a copy may exist, that client's writes wait for it instead, and can time out. An earlier attempt with that id may have executed. Calls that were coalesced into the request fail too. |
+//! | 11 | `memory_limit_reached` | The accounts or controls of the request, if all were new, would exceed a replica's memory. Holds and references get a result instead. |
+//! | 1 | `header_truncated` | The body is shorter than 8 bytes. |
+//! | 2 | `unsupported_version` | `version` is not 1. |
+//! | 3 | `reserved_field` | `options` is invalid. |
+//! | 4 | `unsupported_operation` | `operation` is unknown, or is a read sent as a write or the reverse. |
+//! | 5 | `item_count_out_of_range` | `item_count` is outside the range above. |
+//! | 6 | `malformed_items` | What follows the header is not exactly a valid encoding of `item_count` items. |
+//! | 7 | `operator_required` | The sender of `delete_history`, of `store_deletion_results`, of `set_table_limits`, of `store_index_entries` or of an import is not an operator. |
+//! | 8 | `op_out_of_range` | `delete_history` names a later op than its own, `import_transfers` one that release 0.1.0 did not write, or `store_index_entries` does not have the next part. |
+//! | 9 | `future_time` | The `requested_timestamp_ns` of `delete_history` is more than 1 ns after the timestamp of its own op. |
+//! | 12 | `limit_out_of_range` | `reference_age_s` is zero, or `max_reference_count` exceeds 2^31. |
+//! | 13 | `guard_failed` | The account `required_id` of `create_guarded_transfers` does not exist, or the account `forbidden_id` exists. For `replace_table_limits`, the limits are not the expected ones. |
+//! | 14 | `job_changed` | The job of `commit_job` is running, has another run count, or has a final result and another row count. Or `is_adoption` is wrong. |
+//! | 15 | `upload_mismatch` | A part does not follow the previous one, or the upload of `commit_job` has expired or has another digest. |
+//! | 16 | `too_many_uploads` | 256 uploads are staged or running. |
+//! | 17 | `history_out_of_order` | The previous write was no `load_history` or had a later time, or the `transfer_count` of the summary is not the expected one. |
+//! | 18 | `not_granted` | The sender's grant does not permit the request. |
+//! | 19 | `invalid_grant` | The name or a permission of `change_grant` is invalid, it has more than 64 ledgers, or there are 16,384 grants. |
+//!
+//! Only the logs of earlier releases contain `prefetch_transfers`, which changes nothing but `timestamp_ns` and `write_op`. The
+//! replicas read the old ids of a batch in the background before the primary orders it, and only that client's writes wait
+//! meanwhile.
+//!
+//! # Packed items
+//!
+//! Transfers, new accounts and the results of writes are packed, from two building blocks.
+//!
+//! A **bitmap** of `n` bits has `ceil(n / 8)` bytes. Bit `i` is bit `i % 8` of byte `i / 8`, and the unused bits are zero.
+//!
+//! A **column** of `n` integers omits the high bytes that all of them share:
+//!
+//! | Part | Bytes | Meaning |
+//! |---|---|---|
+//! | Descriptor | 1 | `16 * size + width`, where `width <= size <=` the size of the column's type. |
+//! | Shared bytes | `size - width` | Bytes `width` to `size - 1` of every value. Higher bytes are zero. |
+//! | Low bytes | `n * width` | Bytes 0 to `width - 1` of each value in turn. |
+//!
+//! A **sparse column** is a bitmap of the values that are not zero, and a u64 column of those.
+//!
+//! The items of `create_packed_accounts` are the u128 ids, and then four columns: `ledger` (u32), `code` (u16), `flags` (u16)
+//! and `user_data` (u64). It has the rules of `create_accounts`, and the client sends the shorter of the two.
+//!
+//! Transfer `i` has two *sides*: side `2 * i` is its `debit_account_id`, and side `2 * i + 1` its `credit_account_id`. The
+//! account ids are in a list. The items of `create_transfers` are, in this order:
+//!
+//! 1. A bitmap of `2 * item_count` bits, one per side, of which `r` are set. The list has `2 * item_count - r` ids.
+//! 2. `r` u16 indexes into the list, each below its length. The `k`-th side whose bit is set has the id at the `k`-th of these
+//!    indexes. The `k`-th side whose bit is clear has the `k`-th id of the list.
+//! 3. The list, as two u64 columns: the low halves, then the high halves.
+//! 4. Six columns of `item_count` values: the low half of `id` (u64), its high half (u64), `amount` (u64), `ledger` (u32),
+//!    `code` (u16) and `flags` (u16).
+//! 5. A sparse column for each optional word in `options`.
+//!
+//! The list may contain an id more than once, and a column may be wider than it needs to be. A plain batch takes at most 64.25
+//! bytes per transfer and 17 more, and typically 20 to 47 bytes per transfer, as
+//! `cargo run --release -p fernhollow --example encoding_benchmark` shows.
+//!
+//! The results of a write are a bitmap of `item_count` bits, set for each result that is not 0, and a u8 column of those
+//! results. A sparse column follows with the amount that each post, void or balancing transfer with the result `ok` or `exists`
+//! has moved, released or held. That column is omitted if all such amounts are zero.
+//!
+//! While `options` is zero, every flag but `linked` is reserved. A retry of a post or a void may leave the same fields zero as
+//! a first attempt may.
+//!
+//! The state machine consults only the ids in the window, so `id_out_of_window` says nothing about earlier attempts. The client
+//! must then call `lookup_transfers`. For an id that an earlier op decided, it returns result 2, 3 or 4. For a deleted id it
+//! returns 15, `id_history_deleted`, because an earlier attempt may have executed. Otherwise the id is new, and can still
+//! execute later if it was too far ahead.
+//!
+//! # Import jobs
+//!
+//! These operations need version 3 of the ledger. `wire/jobs.rs` defines their items.
+//!
+//! | `operation` | Name | Effect |
+//! |---|---|---|
+//! | 34 | `stage_rows` | Appends rows to the upload with a random id. They are a `create_transfers` request whose ids hold the rows' indexes, which ascend within one *page* of 2,048. An upload expires 60 s after its last part. |
+//! | 35 | `commit_job` | Verifies the digest of an upload, and starts a run of the job with a 128-bit name id. The rows get the permissions of its sender. |
+//! | 36 | `cancel_job` | Discards an upload, or the remaining rows of a run. |
+//! | 37 | `read_job` | Reads a job's status, and its results as spans of consecutive rows. |
+//!
+//! Each timer op executes the next page of one run as a batch of transfers, whose ids have the form of an expiry's. It omits
+//! each row whose stored result is `ok`, `exists` or `duplicate_reference`. Runs take turns, and they alternate with the
+//! expiries of holds.
+//!
+//! Operation 38, `load_history`, has one item: `timestamp_ns`, `expected_transfer_count`, and a whole `create_accounts`,
+//! `create_packed_accounts` or `create_transfers` request. That request executes with `timestamp_ns` in place of log time, and
+//! has its usual reply. It needs an operator, and a time that is not after log time.
+//!
+//! # Reads
+//!
+//! The AccountState of an unknown id is all zeros. A reply omits the last 48 bytes of every AccountState if they are zero in
+//! all of them, and likewise the last 72 bytes of every TransferState.
+//!
+//! A **TransferState** has 168 bytes. Its other fields are zero unless `presence` is 1.
+//!
+//! | Field | Type | Meaning |
+//! |---|---|---|
+//! | `transfer` | 64 bytes | The start of the Transfer as it was first submitted. A successful post or void has the accounts, ledger and code of its hold. |
+//! | `op` | u64 | The op in which the id was decided. |
+//! | `timestamp_ns` | u64 | The log timestamp of that op. |
+//! | `item_index` | u32 | The transfer's index in that request. |
+//! | `presence` | u8 | 1 if the id is decided; 2 if its history is or may be deleted; else 0. |
+//! | `result` | u8 | The first result. In an export, 255 if it is lost. |
+//! | `lost_fields` | u8 | Bit 0: the timestamp is lost. Bit 1: the account ids, the ledger and the reserved flags are lost. |
+//! | `reserved` | 9 bytes | Zero. |
+//! | `optional_words` | 48 bytes | The rest of the Transfer. |
+//! | `amounts` | Amounts | Zeros for a plain transfer, which has posted its `amount` if it succeeded. |
+//!
+//! A **Summary** has 80 bytes.
+//!
+//! | Field | Type | Meaning |
+//! |---|---|---|
+//! | `total_debits` | u128 | The sum of the `debits` of all accounts. |
+//! | `total_credits` | u128 | The sum of the `credits` of all accounts. |
+//! | `account_count` | u64 | Accounts created. |
+//! | `batch_count` | u64 | `create_transfers` requests that were not refused. |
+//! | `transfer_count` | u64 | Transfers in those requests, with any result. |
+//! | `ok_transfer_count` | u64 | Transfers with the result `ok`. |
+//! | `remembered_id_count` | u64 | Transfer ids in the periods of the window. |
+//! | `balance_digest` | u64 | See below. |
+//!
+//! The digest depends only on the accounts' ids and totals, and is not cryptographic. The ledger updates it and the two sums
+//! with each transfer instead of scanning the accounts, so a summary takes constant time. All arithmetic is modulo 2^64, and
+//! `low` and `high` are the halves of a u128:
+//!
+//! ```text
+//! mix(x):      x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9
+//!              x = (x ^ (x >> 27)) * 0x94d049bb133111eb
+//!              return x ^ (x >> 31)
+//! weight(id):  mix(low(id) ^ mix(high(id))) | 1
+//! digest:      the sum over all accounts of
+//!              weight(id) * (1 + low(debits) * 0x9e3779b97f4a7c15 + low(credits) * 0xc2b2ae3d27d4eb4f)
+//! ```
+//!
+//! # Requests for the history
+//!
+//! Each of these reads does a bounded part of the work, and its reply says where to continue. Replicas may divide the work
+//! differently, but the combined result is the same. The operations 11, 12, 19 and 30 are writes. A request has one item unless
+//! it has a list, and a boolean is a u64 of 0 or 1.
+//!
+//! The documented structures in `wire/` define the items and replies of these operations.
+//!
+//! | Operations | Purpose | File |
+//! |---|---|---|
+//! | 7 `export_transfers`, 8 `find_op_at_time`, 28 `find_time_boundary`, 17 `find_write_time` | Export transfers, and convert between ops and times. | `history.rs` |
+//! | 9 `lookup_later_totals`, 10 `sum_transfers` | Read past totals. A client reads the totals at a later op, and subtracts the transfers in between. | `history.rs` |
+//! | 25 `list_account_transfers`, 26 `list_accounts`, 27 `list_postings` | Read a statement, or all accounts at one op. | `accounts.rs` |
+//! | 15 `plan_deletion`, 11 `delete_history`, 16 `find_deleted_transfer` | Delete history. A write reads no stored transfer, so a client first reads a *plan* with the deletion's bounds. | `history.rs` |
+//! | 18 `list_deletion_results`, 19 `store_deletion_results` | Save the results of unfinished deletions. Send them before a plan that frees their records. | `history.rs` |
+//! | 39 `find_last_deleted_transfer`, 40 `store_last_deleted_transfer` | Save the position and the time of the last deleted transfer, for readers that continue after it. Send them before that plan too. | `history.rs` |
+//! | 29 `list_index_entries`, 30 `store_index_entries` | Index the transfers of earlier releases for statements. | `old_index.rs` |
+//! | 12 `import_transfers`, 13 `get_import_status` | Import the log of release 0.1.0. | `history.rs` |
+//!
+//! **Decisions** are decided transfers in 15 columns: `op`, `item_index` (u16), `timestamp_ns`, the low and high halves of
+//! `id`, of `debit_account_id` and of `credit_account_id`, `amount`, `ledger` (u32), `code` (u16), `flags` (u16), `result` (u8)
+//! and `lost_fields` (u8). Unless all transfers are plain, a sparse column for each optional word and a column for each of the
+//! Amounts follow.
+//!
+//! The item of `import_transfers` has `first_op`, `last_op`, a count, and as many Decisions. A `last_op` of 0 declares a gap
+//! before `first_op`. `find_deleted_transfer` returns the u8 1 if the range had a transfer, 0 if not, and 2 if its records were
+//! freed without a stored result.
 
 pub mod access;
 pub mod accounts;

@@ -2,6 +2,35 @@
 //!
 //! A *page* chunk holds consecutive entries, and the *root* chunk lists the pages. Pages end where
 //! the hash of an entry's chunk says so, not at fixed counts, so an insertion changes only one page.
+//!
+//! Both are encoded with `postcard`.
+//!
+//! | Chunk | Content |
+//! |---|---|
+//! | Root | The manifest version, and the list of the ids of the manifest pages. The version is 1, or 2 if the root of a history follows, or 3 if a map from sections to 64-bit digests (`value/digest.rs`) follows that |
+//! | Manifest page | A list of entries, each a section, a `u128` key and a chunk id, ascending across all pages |
+//!
+//! A manifest page ends after an entry whose hash starts with a `u16` that is a multiple of 1,024, or after 16,384 entries. An
+//! insertion therefore usually changes one page.
+//!
+//! | Section | Keys | Content |
+//! |---|---|---|
+//! | 0, executor | From 2^32 | The `ExecutorState`, which includes the sessions, in parts of 1 MiB |
+//! | 1, value | From 2^32 | The state machine's `serde` value, in parts of 1 MiB |
+//! | 2, chunks | Chosen by the state machine | Its own bytes |
+//! | 3, external | Chosen by the embedded store | Pages that are computed from the store on demand, and are not in `chunks`. A page is a sequence of key size (4), key, value size (4) and value. |
+//!
+//! Each `ViewStart` entry names the *format* of the replicated state after it, which is unrelated to the directory's version.
+//! Every replica therefore writes the same checkpoint at an op, whichever binary replays the log.
+//!
+//! | Format | Difference |
+//! |---|---|
+//! | 1 | Sections 0 and 1 use `postcard`, with keys from 0. |
+//! | 2, 3 | They use the encoding of values. |
+//! | 4 | The plain log and the ledger remove old data in finer steps. |
+//! | 5 | The ledger stores the time of each write and the results of overlapping deletions, and limits the resident ids far above its window. |
+//! | 6 | `write_value` sorts hashed collections. |
+//! | 7 (current) | Each `ViewStart` entry begins a timeline, and the executor's state lists the last 4,096. The sessions include the unacknowledged replies that precede a reply of over 8 MiB. The log has `Digest` entries, and its first view resets the checksum of the replies. |
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

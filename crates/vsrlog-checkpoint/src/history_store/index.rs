@@ -1,5 +1,19 @@
 //! The trees of the history. A node is a list of items with disjoint, ascending ranges of keys, and an
 //! item is a chunk or another node. Chunks may be at any depth.
+//!
+//! The root and the nodes are encoded with `postcard`. A node has up to 128 items. A key in the tree of segments is the
+//! segment's number times 2^64, plus the size of all earlier files, and its stamp is the highest so far. The new nodes of that
+//! tree get a segment of their own. The next segment, its *mirror*, has the same content.
+//!
+//! In an archive, each segment is one object, with the bytes of its file. Below the archive's URL, its name is
+//! `CLUSTER_ID/AAAAAA/BBB/AAAAAABBBCCC-HASH`, where `AAAAAABBBCCC` is the segment's number in hexadecimal. In a directory, a
+//! killed writer can leave a file whose name ends in `#` and a number, which nothing reads. The marker of a new cluster is
+//! empty, and one that is added later has a random id in hexadecimal. A replica that reads another id verifies the archive
+//! again.
+//!
+//! With encryption, an empty object `key-ID` beside the segments records each key. A block is then its encrypted payload and
+//! its tag, and so is a whole chunk of a backup. The nonce is the first 8 bytes of the id's hash and the block's index, and the
+//! associated data is that hash.
 
 use serde::{Deserialize, Serialize};
 

@@ -40,6 +40,14 @@ const SECOND_FORMAT_SUFFIX: &[u8] = b"\xffvsr2\xc0\x9e\xfe";
 ///
 /// A state or a message is refused unless it equals its own decoding. So the `PartialEq` of a type must
 /// ignore a cache that has `#[serde(skip)]`. A clone must not share mutable data, as `Arc<Mutex<_>>` does.
+///
+/// The `serde` attributes `default`, `skip_serializing_if`, `flatten`, `tag`, `content` and `untagged` work. A request or a
+/// query is refused if it nests deeper than 128 levels, or if it decodes to more than 16 MiB plus 64 times its size.
+///
+/// A state that a NaN makes unequal to itself is saved only if its layout proves that all of it is serialized: it consists
+/// of standard types other than `RangeInclusive` and socket addresses, newtype variants, and structs without padding or
+/// attributes that change their fields. Otherwise the replicas stop before the checkpoint, and keep their logs. A
+/// `#[serde(transparent)]` wrapper of the float can compare with `total_cmp`, and has the same encoding.
 pub trait TypedStateMachine:
     Clone + PartialEq + Serialize + DeserializeOwned + Send + 'static
 {

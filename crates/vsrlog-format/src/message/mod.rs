@@ -3,6 +3,12 @@
 //! A message is a fixed 128-byte [`Header`] and a body. The header holds the fields of most
 //! commands, a checksum of itself and a checksum of the body. The protocol tolerates the loss,
 //! duplication, delay and reordering of any message.
+//!
+//! Integers are little-endian, checksums are XXH3-128, and a nonzero reserved byte is an error. A structure is encoded as its
+//! fields in order, without padding, unless its comment names `postcard`. `codec.rs` has the number of each command.
+//!
+//! A heartbeat's body omits its zero words. It starts with a bitmap that has one bit for each 8-byte word, lowest bit first,
+//! and the nonzero words follow.
 
 mod client;
 mod codec;

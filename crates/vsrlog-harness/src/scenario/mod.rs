@@ -3,6 +3,101 @@
 //! Parsing has two steps. Serde rejects unknown keys and wrong types, quoting the line. Validation
 //! then rejects values out of range and keys that do not apply to a fault's kind. Code that
 //! receives a [`Scenario`] can therefore convert its numbers without further checks.
+//!
+//! # Keys
+//!
+//! These are the defaults:
+//!
+//! ```toml
+//! seed = 1                          # determines the load and the emulator's random choices
+//! warmup_s = 5                      # under load, not measured; fault times count from its end
+//! duration_s = 60
+//! replicas = 6                      # or 3; of six, 0-1, 2-3 and 4-5 are in zones 0, 1 and 2
+//! verify_history = false            # also checks the exports, past balances and retries of every replica
+//!
+//! [network]
+//! zone_rtt_ms = [2.0, 2.0, 2.0]     # zone pairs 0-1, 0-2, 1-2; no added delay inside a zone
+//! jitter_ms = 0.2                   # up to this much more, in each direction between zones
+//! mtu = 1500
+//! # backup_ingress_mib_s = 56       # caps what the target of a `backup` fault receives from then on
+//! # replica_egress_mbit_s = 500     # caps all that each replica sends, behind a 20 ms drop-tail queue
+//!
+//! [cluster]                         # any key of [protocol] or [storage] in the replica configuration
+//! # checkpoint_interval_mib = 256   # log bytes between checkpoints
+//! # log_retention_mib = 512         # log bytes kept before the latest checkpoint
+//!
+//! # [archive]                       # without this table, the cluster has no archive
+//! # local_budget_mib = 2_700        # shrinks in proportion to the transfers of a scaled run
+//!
+//! # [groups]                        # without this table, the load goes to one cluster
+//! # count = 768                     # ledgers; client i uses ledger i % count
+//! # zipf_exponent = 1.0             # their skew; 0 is uniform
+//! # name_prefix = "bench/"          # followed by the index
+//!
+//! [load]
+//! accounts = 40_000_000
+//! transfers_per_s = 150_000
+//! batch_sizes = [[1, 10, 60], [11, 500, 35], [501, 8000, 5]]   # [min, max, weight]
+//! clients = 120                     # sessions, each on its own connections
+//! client_zones = [0, 1, 2]          # client i is in client_zones[i % length]
+//! zipf_exponent = 1.0               # account skew; 0 is uniform
+//! limited_account_fraction = 0.2    # cannot overdraw, so some results depend on order
+//! duplicate_fraction = 0.001        # batches that another client submits again, up to 30 s later
+//! id_delay_ms = [0, 0]              # each id's time precedes its send time by a uniform draw from this range
+//! id_history = 0                    # transfers loaded before the run
+//! id_history_age_s = 72_000         # their id times ascend evenly over this time
+//! exporters = 0                     # clients that export the id_history again and again, at full speed
+//! hold_fraction = 0.0               # transfers that open a hold of 30 s: 80% are posted, half of them in part, 10% voided and 10% expire;
+//!                                   # one batch follows each batch within 20 s with its posts and voids, which count in transfers_per_s
+//! reference_fraction = 0.0          # transfers with a random unique reference; 0.1% of them are sent again under a new id
+//! balance_reads_per_s = 0           # linearizable, open loop, 100 accounts per call, with the skew of the transfers
+//! statements_per_s = 0              # open loop; the latest 20 transfers of a uniformly drawn account
+//!
+//! [expect]                          # bounds on report figures, such as p99_ms = { max = 10 }
+//! ```
+//!
+//! # Faults
+//!
+//! Each `[[faults]]` table has `at_s`, `kind` and usually `target`. The fault is undone after `for_s`, or else when the load
+//! ends. It repeats with `every_s` and `count`, and faults may overlap.
+//!
+//! | `kind` | Keys | Effect |
+//! |---|---|---|
+//! | `kill` | `until_lag_ops`, `disk`, `copy_at_s` | Sends SIGKILL. The restart waits until `until_lag_ops` more ops have committed. |
+//! | `kill_with_backlog` | `uncommitted_ops` | Cuts off the next two primaries and stalls the disks of the other three backups, until those hold that many uncommitted ops or 20 s have passed. It then kills the primary and undoes the rest. |
+//! | `pause` | | Sends SIGSTOP. |
+//! | `drop` | `peers`, `probability`, `one_way`, `mean_burst_packets` | Drops packets from `peers` (default `all`) to the target with `probability` (default 1), and in the other direction unless `one_way = true`. |
+//! | `flap` | `peers`, `down_ms`, `up_ms` | Alternates between total loss and none. |
+//! | `corrupt` | `probability` | Flips a bit in packets to the target, or truncates them. |
+//! | `slow_disk` | `delay_ms` | Delays each synchronous write. |
+//! | `mtu` | `bytes` | Silently drops larger IP packets to and from the target. |
+//! | `backup` | | Backs up the running target. After the run, that backup is restored and compared with the reference ledger. |
+//! | `load` | `factor` | Multiplies the offered load. |
+//! | `upgrade` | | Restarts each replica in turn with the next state machine version. |
+//! | `replace` | | Replaces each replica in turn by an empty one. It cannot be combined with other faults. |
+//! | `restore` | | Stops the load, completes the backup, deletes all other data, and continues on a restored cluster. The scenario's time stands still meanwhile. |
+//!
+//! The last four kinds have no target. The others resolve theirs when the fault starts:
+//!
+//! | `target` | Nodes |
+//! |---|---|
+//! | `primary` | The primary. During a view change, the fault waits for the next one. |
+//! | `backup` | The next running replica after the primary that is in another zone |
+//! | `primary_zone`, `backup_zone` | The replicas of that zone, but not its clients |
+//! | `replicas`, `clients`, `all` | All nodes of that kind |
+//!
+//! | `disk` | What happens to the data directory before the restart |
+//! |---|---|
+//! | `erase` | It is emptied. |
+//! | `old_copy` | It is replaced by what a crash at about `copy_at_s` would have left. The target must resolve to the same replicas then and at `at_s`, and the copy must finish in between. |
+//! | `corrupt` | 100 used blocks get random bytes. One copy of the superblock stays intact. |
+//!
+//! # A deployment
+//!
+//! A scenario with a `[groups]` table runs on the deployment of `--config`, as on an existing cluster. It creates that many
+//! ledgers, each with `replicas` replicas and `load.accounts` accounts, divides `load.transfers_per_s` among them by Zipf's
+//! law, and verifies each. `load.clients` must be a multiple of their number. Holds, scheduled reads and exports are not
+//! available.
 
 mod fault;
 mod groups;
@@ -61,7 +156,7 @@ pub enum ScenarioError {
     },
 }
 
-/// The contents of a scenario file. `docs/scenarios.md` describes each key.
+/// The contents of a scenario file. The module documentation lists the keys.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Scenario {

@@ -1,4 +1,4 @@
-//! The content of requests: their encoding as `docs/ledger-format.md` specifies it, and the comparison
+//! The content of requests: their encoding as `fernhollow::wire` specifies it, and the comparison
 //! of a log entry with the batch that the client sent.
 
 use super::VerificationError;

@@ -6,6 +6,9 @@
 //! (`step`, `view_change`, `faults`), followed by everything that needs no choice (`eager`).
 //! `coarse` abstracts further for larger bounds, and `real` runs real replicas for the smallest.
 //! `epochs` is a separate model of membership changes, and `resumption` of the proof that a disk is current.
+//!
+//! The arguments that a simplification hides no violation are not machine-checked. A `coarse` counterexample may be impossible
+//! for real replicas, so confirm it at another level of `--detail`.
 
 mod coarse;
 mod coverage;

@@ -1,4 +1,4 @@
-//! The two UDP payloads that are not QUIC packets. `docs/wire-format.md` describes them.
+//! The two UDP payloads that are not QUIC packets. The documentation of this crate describes them.
 
 use std::net::{IpAddr, SocketAddr};
 

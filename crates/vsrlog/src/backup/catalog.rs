@@ -3,6 +3,27 @@
 //! A checkpoint and the log ranges that follow it without a gap restore any op in between. The last
 //! checkpoint always reaches the last log range. There is a gap wherever the replica trimmed entries between
 //! two backups.
+//!
+//! A backup writes each object atomically, and both copies of the catalog last. In an object store, it replaces them only if
+//! they are unchanged. A reader uses the later intact copy.
+//!
+//! | File | Content |
+//! |---|---|
+//! | `catalog`, `catalog-copy` | The list of the backup's contents, as described below |
+//! | `chunks/XX/HASH[-GENERATION]` | A chunk, or a *log range* of about 8 MiB of entries, named by its BLAKE3 hash. The generation counts the earlier prunes, so a delayed deletion cannot affect a later backup. |
+//! | `history/AAAAAA/BBB/NAME` | A segment, as in an archive |
+//! | `cluster.toml`, `state-machine` | The configuration and the state machine's name. A restore reads them only with a catalog of format 1 or 2. |
+//! | `catalog-damaged-HASH` | A catalog that `--repair` has replaced, which nothing reads |
+//! | `lock` | In a directory, a file for `flock`. In an object store, a lease that is renewed every 2 s, and taken over after 30 s without a change. |
+//!
+//! The catalog starts with the line `vsrlog backup 5`, and a checksum of that line and the rest. These parts follow in
+//! `postcard`:
+//!
+//! 1. The cluster id, the checkpoints, and each log range as its first op, its head and its chunk id. Formats 1 and 2 end here,
+//!    and have only one copy.
+//! 2. A sequence number, the configuration, the state machine's name, the membership, the generation of each chunk, the first
+//!    op that is not known to be committed, and the missing segments. Format 3 ends here.
+//! 3. The reply checksums that source replicas of earlier releases had stored, and their executables, which are ignored.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;

@@ -5,6 +5,16 @@
 //!
 //! A *wrapper*, which is a state machine around the plain log, may store chunks of both kinds under any other key.
 //! So a key only makes a chunk a candidate, and its content decides whether it is a block.
+//!
+//! A block holds up to 512 KiB, or one larger op. Sizes in parentheses are bytes.
+//!
+//! | Item | Encoding |
+//! |---|---|
+//! | Block | For each op: the op (8), its timestamp (8), a size (4), and its records. From format 4 on, it starts with the last op of the previous block (8), that op's record count (8), and a size of 0 |
+//! | Record | A size (4), and the bytes |
+//! | Chunk key | From the high bits: the block's last op (64), its last timestamp in ms (56), the chunk's index in the block (8) |
+//! | Stamp | The block's last op |
+//! | Value | The trimmed op, the last op with its record count and timeline, the last op of the last removed span, the retention, and the points at which a retention can cut: one per recent block, and ever fewer for older ones |
 
 use std::sync::Arc;
 

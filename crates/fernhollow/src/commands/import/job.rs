@@ -2,6 +2,10 @@
 //!
 //! The ledger pays each row index at most once. This command must ensure only that an index still means the same row, so it
 //! compares the file with the job's digest of its paid rows, and commits on the condition that the job has not run since.
+//!
+//! A command starts no run if another one has run, or was cancelled, since it began. It reports that run's results, or fails if
+//! that had another file. The results stay for ever, and take about 600 bytes for a job, 32 for every 2,048 rows, and 64 for
+//! each row that is not paid.
 
 use std::time::{Duration, Instant};
 

@@ -1,4 +1,6 @@
 //! Parses amounts, dates and references as banks and spreadsheets write them. It refuses what has two readings.
+//!
+//! A reference that is not an id is normalized to NFC with ordinary spaces, and becomes the first 16 bytes of its BLAKE3 hash.
 
 use anyhow::{Context, bail, ensure};
 use unicode_normalization::UnicodeNormalization;

@@ -3,6 +3,12 @@
 //! A shutdown is *final* if the remaining replicas cannot commit. The primary then admits nothing more, so
 //! one checkpoint covers every executed request. Any other shutdown leaves peers with which the next process
 //! compares its replay. It takes a checkpoint only if that is small, and never pauses the cluster.
+//!
+//! A state of up to 128 KiB gets a checkpoint within about 1 s if the load pauses, and otherwise within 10 s. For a larger
+//! state, the interval is 16 s for each MiB, or ten times as long without a pause. A history of any size counts as 16 MiB. A
+//! shutdown waits at most 8 s for its checkpoint. Except in the ledger, the one that ends the quorum adds a second for each 8
+//! MiB, up to 50 s in all, and then fails with `ReplicaError::ShutdownCheckpointTimeout`. A shutdown takes no checkpoint
+//! without a quorum, or with a full or stalled disk. A replica that is still checking its replay exits without that checkpoint.
 
 use std::time::Duration;
 

@@ -13,6 +13,10 @@
 //! compute it again. So the reset waits until all chunks are here, or until a replication quorum is
 //! seen to apply new entries without this replica. Only then is there a live log to follow. Even
 //! then it waits while a peer extends the old log, or while a source refuses a chunk and none arrives.
+//!
+//! A transfer starts again if it stands still for about 8 s, or if the peers do not hear the replica for 60 s. The replica may
+//! also need another one if it is linked to fewer peers than a replication quorum. After a crash, it fetches at most about 64
+//! MiB again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
