@@ -1,16 +1,21 @@
 #!/usr/bin/env python3
 """Run the reproductions of list.tsv. It needs root and `prepare`.
 
-Each script runs once, in its own network, mount and process namespaces. It exits with 1 if its bug
+Each script runs in its own network, mount and process namespaces. It exits with 1 if its bug
 shows, with 0 if it does not, and with 2 if its setup failed. The script of a fixed bug must pass.
 That of a known issue must reach a verdict; it may pass, because most bugs depend on timing.
 
-The scripts run concurrently, the longest in durations.tsv first. Those with the tag `exclusive`
-follow, one at a time. A script with the tag `manual` runs only if it is named by its id.
+A script runs once, unless its setup has lost a race, such as one with a view change. It then
+reaches no verdict, but prints "trigger missed: ..." and exits with 2.
+
+The scripts run concurrently, the longest in durations.tsv first. Those with the tag `low-load`
+follow with a third of the jobs, and those with the tag `exclusive` one at a time. A script with
+the tag `manual` runs only if it is named by its id.
 """
 
 import argparse
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -28,7 +33,10 @@ EXAMPLE_DIRECTORY = TARGET_DIRECTORY / "release/examples"
 RELEASES_DIRECTORY = Path(os.environ.get("RELEASES_DIR", OUTPUT_DIRECTORY / "releases")).resolve()
 TIMEOUT_S = 900
 LOG_EXCERPT_LINE_COUNT = 40
-TAGS = {"exclusive", "known-issue", "manual"}
+MAX_ATTEMPT_COUNT = 4
+# The source lines of a traceback are indented.
+MISSED_TRIGGER_PATTERN = re.compile(r"^(?! ).*trigger missed: ", re.MULTILINE)
+TAGS = {"exclusive", "known-issue", "low-load", "manual"}
 OUTCOMES = {0: "passed", 1: "failed"}
 ISOLATION = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 # Replicas keep their restart records in /dev/shm.
@@ -62,6 +70,10 @@ class Reproduction(NamedTuple):
     @property
     def area(self) -> str:
         return self.bug_id.partition("-")[0]
+
+    @property
+    def stage(self) -> str:
+        return next((tag for tag in ("exclusive", "low-load") if tag in self.tags), "default")
 
 
 def parse_row(line: str) -> Reproduction:
@@ -117,7 +129,10 @@ def run_script(reproduction: Reproduction, is_control: bool) -> str:
             outcome = OUTCOMES.get(exit_code, "error")
         except subprocess.TimeoutExpired:
             outcome = "timeout"
-    last_line = log_path.read_text(errors="replace").strip().rpartition("\n")[2]
+    output = log_path.read_text(errors="replace")
+    if outcome == "error" and MISSED_TRIGGER_PATTERN.search(output):
+        outcome = "missed"
+    last_line = output.strip().rpartition("\n")[2]
     duration_s = time.monotonic() - start_time
     print(f"{bug_id:12} {outcome:7} {duration_s:4.0f} s  {last_line[:160]}", flush=True)
     return outcome
@@ -125,7 +140,9 @@ def run_script(reproduction: Reproduction, is_control: bool) -> str:
 
 def has_expected_outcome(reproduction: Reproduction, is_control: bool) -> bool:
     """Run the script, and return whether it passes or shows a known issue."""
-    outcome = run_script(reproduction, is_control)
+    for _ in range(MAX_ATTEMPT_COUNT):
+        if (outcome := run_script(reproduction, is_control)) != "missed":
+            break
     may_fail = "known-issue" in reproduction.tags and not is_control
     return outcome == "passed" or (outcome == "failed" and may_fail)
 
@@ -141,7 +158,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("ids", nargs="*", help="ids (ledger-1) or areas (ledger); default: all")
     parser.add_argument("--control", action="store_true", help="omit each trigger; expect a pass")
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) * 3 // 4))
     arguments = parser.parse_args()
     lines = (SCRIPT_DIRECTORY / "list.tsv").read_text().splitlines()
     rows = [parse_row(line) for line in lines]
@@ -151,10 +168,14 @@ def main() -> int:
     if unknown_ids := set(arguments.ids) - set(row_counts) - {row.area for row in rows}:
         parser.error(f"list.tsv has no id or area {sorted(unknown_ids)}")
     rows = sort_by_duration([row for row in rows if is_selected(row, arguments.ids)])
-    concurrent_rows = [row for row in rows if "exclusive" not in row.tags]
-    exclusive_rows = [row for row in rows if "exclusive" in row.tags]
-    unexpected_ids = list_unexpected_ids(concurrent_rows, arguments.control, arguments.jobs)
-    unexpected_ids += list_unexpected_ids(exclusive_rows, arguments.control, 1)
+    unexpected_ids = []
+    for stage, job_count in [
+        ("default", arguments.jobs),
+        ("low-load", max(1, arguments.jobs // 3)),
+        ("exclusive", 1),
+    ]:
+        stage_rows = [row for row in rows if row.stage == stage]
+        unexpected_ids += list_unexpected_ids(stage_rows, arguments.control, job_count)
     for bug_id in unexpected_ids:
         log_path = get_log_path(bug_id, arguments.control)
         log_lines = log_path.read_text(errors="replace").splitlines()

@@ -24,7 +24,7 @@ def check_balance(case):
     for replica in range(3):
         cluster.start_other_build(replica, FEE="7")
     if cluster.read_from(0, VSRLOG_TIMEOUT_MS="3000"):
-        raise SetupError("a checkpoint has covered the request before the crash")
+        raise SetupError("trigger missed: a checkpoint has covered the request before the crash")
     chosen = (cluster.find_primary() + 1) % 3
     others = [replica for replica in range(3) if replica != chosen]
     cluster.stop_replicas(others)

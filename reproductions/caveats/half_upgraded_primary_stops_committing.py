@@ -27,7 +27,7 @@ def check_commits():
         cluster.replicas[replica].send_signal(signal.SIGSTOP)
     time.sleep(2)
     if (primary := cluster.find_primary()) not in CONNECTED_REPLICAS:
-        raise SetupError(f"the primary is replica {primary}")
+        raise SetupError(f"trigger missed: the primary is replica {primary}")
     reply = cluster.run_command("submit", REQUEST, check=False, VSRLOG_TIMEOUT_MS=str(TIMEOUT_MS))
     if reply.returncode == 0:
         return f"the reply is {reply.text[:200]}"

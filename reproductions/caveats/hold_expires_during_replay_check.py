@@ -50,7 +50,7 @@ def check_hold(case):
         client.create_transfers([Transfer(generate_transfer_id(), 1, 2, 1, 1)])
         cluster.run_command("delete-history", "--before-op", 1)
         # A checkpoint without a digest is saved after a minute.
-        wait_until(lambda: cluster.get_checkpoint_op(owner) > previous_op, 75, "no checkpoint")
+        wait_until(lambda: cluster.get_checkpoint_op(owner) > previous_op, 180, "no checkpoint")
     elif not IS_CONTROL:
         replicas = range(2)
     hold = Transfer(generate_transfer_id(), 1, 2, 50, 1, flags=PENDING, timeout_s=TIMEOUT_S)
@@ -86,7 +86,7 @@ def check_hold(case):
     client.close()
     cluster.delete_files()
     if service_s > TIMEOUT_S / 2:
-        raise SetupError(f"the hold was {service_s:.1f} s old at the kill")
+        raise SetupError(f"trigger missed: the hold was {service_s:.1f} s old at the kill")
     message = f"after {service_s:.1f} s of service, the first request got {result.name} {restart_s:.1f} s after the restart"
     if result != TransferResult.OK:
         raise ProductFault(message)

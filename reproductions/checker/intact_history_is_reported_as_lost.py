@@ -34,8 +34,11 @@ def run_test():
     positions = [client.append(os.urandom(200_000)) for _ in range(100)]
     time.sleep(6)
     if MODE == "archive":
-        if len(glob.glob(f"{cluster.get_data_directory(0)}/history/*/*")) > 8:
-            raise SetupError("the segments are not evicted")
+        deadline = time.monotonic() + 60
+        while len(glob.glob(f"{cluster.get_data_directory(0)}/history/*/*")) > 8:
+            if time.monotonic() > deadline:
+                raise SetupError("the segments are not evicted after 60 s")
+            time.sleep(0.2)
         cluster.set_machine_fault(
             0,
             "misread_permille",

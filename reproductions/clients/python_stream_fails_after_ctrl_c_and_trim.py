@@ -31,7 +31,9 @@ def check_stream(name, stream, item_count):
     time.sleep(1)
     try:
         if read_with_interrupt(stream, 0.003):
-            raise SetupError(f"the {name} has converted {item_count} items within 3 ms")
+            raise SetupError(
+                f"trigger missed: the {name} has converted {item_count} items within 3 ms"
+            )
         with contextlib.suppress(vsrlog.TrimmedError):
             return None if len(stream.next_batch()) == item_count else f"the {name} lacks items"
         return f"the second call of the {name} returned {len(stream.next_batch())} items"

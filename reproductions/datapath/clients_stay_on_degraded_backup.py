@@ -47,7 +47,9 @@ def has_recovered():
 time.sleep(WINDOW_S + 5)
 initial_p90_ms = get_p90_ms()
 if not has_recovered():
-    report_setup_error(f"the zones' p90 differ before the fault: {initial_p90_ms} ms")
+    report_setup_error(
+        f"trigger missed: the zones' p90 differ before the fault: {initial_p90_ms} ms"
+    )
 threading.Thread(target=apply_delay, daemon=True).start()
 if IS_CONTROL:
     cluster.stop_replica(backup)

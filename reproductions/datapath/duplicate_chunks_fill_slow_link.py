@@ -21,8 +21,8 @@ cluster = Ledger(
 )
 cluster.start_ledger()
 load = cluster.start_load(0, clients=1, rate=40, batch=8000)
-if not wait_until(lambda: sum(row["items"] for row in load.rows) > 3_000_000, 120):
-    report_setup_error("the history was not loaded within 120 s")
+if not wait_until(lambda: sum(row["items"] for row in load.rows) > 3_000_000, 300):
+    report_setup_error("the history was not loaded within 300 s")
 load.stop_process()
 time.sleep(3)
 primary = cluster.get_view()[0]

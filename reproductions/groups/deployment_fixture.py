@@ -48,8 +48,6 @@ class Deployment:
     def __exit__(self, *_):
         for process in [*self.nodes.values(), *self.clients]:
             process.kill()
-            process.wait()
-        shutil.rmtree(self.directory)
 
     def run_command(self, *arguments):
         return subprocess.run(

@@ -15,31 +15,29 @@ import time
 from deployment_fixture import IS_CONTROL, Deployment, wait_until
 
 replica_count = int(os.environ.get("REPLICA_COUNT", 1))
-
-
-def start_blocked_move(deployment):
-    """Return the members and the paused target of a move in progress, or None if the catalog chose another target."""
+with Deployment(node_count=5, zone_count=1) as deployment:
+    for node in range(5):
+        deployment.start_node(node)
+    assert wait_until(lambda: not any(map(deployment.get_unready_reason, range(5))), 60)
+    deployment.run_command(
+        "group", "create", "orders", "--replica-count", replica_count, "--timeout-ms", 30000
+    ).check_returncode()
+    deployment.run_command("append", "-g", "orders", "first").check_returncode()
     members = deployment.list_groups()["orders"]["nodes"]
     target = min(set(range(5)) - set(members))
     deployment.nodes[target].send_signal(signal.SIGSTOP)
 
-    def get_group():
-        return deployment.list_groups().get("orders") or {"state": None, "nodes": members}
-
-    def has_move_started():
-        group = get_group()
-        return group["state"] == "moving" or group["nodes"] != members
+    def get_state_and_nodes():
+        group = deployment.list_groups()["orders"]
+        return group["state"], group["nodes"]
 
     deployment.start_client("node", "drain", members[0], stdout=subprocess.DEVNULL)
-    assert wait_until(has_move_started, 60), deployment.list_groups()
+    assert wait_until(lambda: get_state_and_nodes() != ("active", members), 60), "no move started"
     time.sleep(1)
-    group = get_group()
-    print(f"members {members}, paused node {target}: {group}")
-    if group["state"] == "moving" and group["nodes"] == members:
-        return members, target
-
-
-def check_restart(deployment, members, target):
+    # The catalog chooses another target if the last report of the paused node is too old.
+    if (state_and_nodes := get_state_and_nodes()) != ("moving", members):
+        print(f"trigger missed: no move waits for node {target}; the group is {state_and_nodes}")
+        sys.exit(2)
     if not IS_CONTROL:
         for node in members:
             deployment.nodes[node].terminate()
@@ -68,21 +66,3 @@ def check_restart(deployment, members, target):
             deployment.list_groups()["orders"],
         )
         sys.exit("the group did not answer within 60 s, although all nodes run with their disks")
-
-
-# The catalog passes over the paused node if its last report is too old when the drain begins.
-for _ in range(5):
-    with Deployment(node_count=5, zone_count=1) as deployment:
-        for node in range(5):
-            deployment.start_node(node)
-        assert wait_until(lambda: not any(map(deployment.get_unready_reason, range(5))), 60)
-        deployment.run_command(
-            "group", "create", "orders", "--replica-count", replica_count, "--timeout-ms", 30000
-        ).check_returncode()
-        deployment.run_command("append", "-g", "orders", "first").check_returncode()
-        if move := start_blocked_move(deployment):
-            check_restart(deployment, *move)
-            break
-else:
-    print("SETUP ERROR: in none of 5 deployments did the move wait for the paused node")
-    sys.exit(2)

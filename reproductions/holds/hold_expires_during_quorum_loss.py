@@ -71,7 +71,7 @@ def main():
     result = client.create_transfers([post]).results[0]
     service_s = time.monotonic() - start_time - OUTAGE_S
     if service_s > TIMEOUT_S / 2:
-        report_setup_error(f"the restart took {service_s:.1f} s")
+        report_setup_error(f"trigger missed: the restart took {service_s:.1f} s")
     message = (
         f"expected that a hold with timeout_s={TIMEOUT_S} can be posted after at most {service_s:.1f} s of service and an outage of "
         f"{OUTAGE_S} s; the post got {result.name}, and expired_hold_count is {client.get_table_usage().expired_hold_count}"

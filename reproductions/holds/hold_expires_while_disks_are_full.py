@@ -64,7 +64,7 @@ def check_hold():
     has_view_changed = not IS_CONTROL and view != cluster.get_metric(0, "vsrlog_view")
     cluster.kill_replicas()
     if service_s > TIMEOUT_S - 4:
-        report_setup_error(f"the service time was {service_s:.1f} s")
+        report_setup_error(f"trigger missed: the service time was {service_s:.1f} s")
     message = f"expected that a hold with timeout_s={TIMEOUT_S} can be posted after at most {service_s:.1f} s of service and {outage_s:.0f} s without any write; the post got {result.name}"
     if result != TransferResult.OK:
         report_failure(message)

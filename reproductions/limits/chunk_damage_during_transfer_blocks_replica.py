@@ -106,7 +106,7 @@ while time.monotonic() - start_time < 70:
                     content[offset + 100] ^= 1
     if rows[lagging]["is_ready"]:
         if undamaged_peers:
-            report_setup_error("the transfer ended before the damage")
+            report_setup_error("trigger missed: the transfer ended before the damage")
         print(f"PASS: replica {lagging} is ready {summary}")
         sys.exit(0)
 print(cluster.read_log(lagging)[-1500:], cluster.run_program("status").stdout)

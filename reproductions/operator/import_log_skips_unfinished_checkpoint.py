@@ -89,9 +89,9 @@ def run_scenario(work_directory):
     )
     cluster.start_replicas(*replica_ids, config_path=replica_config_path)
     last_old_op = json.loads(cluster.run_checked("status", "--wait-s", 60, "--json"))["commit"]
-    print("import-log:", cluster.run_checked("import-log").strip())
+    print("import-log:", cluster.run_checked("import-log", timeout_s=300).strip())
     run_load_until_trimmed(cluster, last_old_op)
-    print("import-log after the trim:", cluster.run_checked("import-log").strip())
+    print("import-log after the trim:", cluster.run_checked("import-log", timeout_s=300).strip())
 
     export = cluster.spawn_command("export", "--to-op", last_old_op)
     transfer_count = lost_count = 0

@@ -90,7 +90,7 @@ def check_retry(directory, is_control):
     cluster.move_primary(NEW_DISK_REPLICA)
     time.sleep(0.3)
     if not is_control and not get_missing_mib():
-        raise SetupError("the copy ended before the retry")
+        raise SetupError("trigger missed: the copy ended before the retry")
     latencies_s.clear()
     start_time, failure = time.monotonic(), None
     try:

@@ -35,22 +35,19 @@ def check_commits(is_control):
         cluster.start_replicas()
         time.sleep(3)
         client = vsrlog.LogClient.connect(cluster.get_config_path(20), timeout=30)
-        faults = {
-            link: dict(loss_permille=1000)
-            for replica in ([] if is_control else cut_replicas)
-            for link in ((1, replica + 1), (replica + 1, 1))
-        }
-        # With the cut links, a short pause of one backup is enough for a view change.
-        for _ in range(10):
-            cluster.set_links({})
-            cluster.move_primary(0)
-            cluster.set_links(faults)
-            time.sleep(1)
-            client.append(b"first")
-            if cluster.find_primary() == 0:
-                break
-        else:
-            raise SetupError("replica 0 was replaced before its disk fault in each of 10 setups")
+        cluster.move_primary(0)
+        if not is_control:
+            cluster.set_links(
+                {
+                    link: dict(loss_permille=1000)
+                    for replica in cut_replicas
+                    for link in ((1, replica + 1), (replica + 1, 1))
+                }
+            )
+        time.sleep(1)
+        client.append(b"first")
+        if cluster.find_primary() != 0:
+            raise SetupError("trigger missed: replica 0 was replaced before its disk fault")
         (cluster.fill_disk if fault == "full" else cluster.freeze_disk)(0)
         for index in range(80 if fault == "full" else 330):
             try:

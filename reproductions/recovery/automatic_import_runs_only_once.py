@@ -90,7 +90,7 @@ def run_scenario(work_directory):
     last_old_op = json.loads(cluster.run_checked("status", "--wait-s", 60, "--json"))["commit"]
     if cluster.list_replica_statuses()[0]["trimmed_op"]:
         raise SetupError("the log is not retained from op 1")
-    if not wait_until(lambda: "is imported" in cluster.read_log(0), 60):
+    if not wait_until(lambda: "is imported" in cluster.read_log(0), 300):
         raise SetupError("the replica did not import its log")
     time.sleep(10)
     print(*[line for line in cluster.read_log(0).splitlines() if "import" in line], sep="\n")

@@ -104,7 +104,9 @@ def test():
 
     print(status := wait_until(read_linked_status, 30, "no link"))
     if "replica 1: has yet to copy" not in status:
-        raise SetupError("replica 1 has copied the history before the second `member replace`")
+        raise SetupError(
+            "trigger missed: replica 1 has copied the history before the second `member replace`"
+        )
     if (
         cluster.run_command(
             "member",

@@ -45,7 +45,7 @@ def check_commit():
         is_done = threading.Event()
         threading.Thread(target=fill_disks, daemon=True).start()
         assert wait_until(append_and_check_lag, 45, 0.05), "the disks did not fill"
-        assert cluster.find_primary() not in affected, "the primary has changed"
+        assert cluster.find_primary() not in affected, "trigger missed: the primary has changed"
         cluster.kill_replicas(affected if IS_CONTROL else affected[full_count:])
         for _ in range(40):
             exit_code, output = cluster.append_records(1, 6000)

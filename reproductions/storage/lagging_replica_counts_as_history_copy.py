@@ -59,7 +59,7 @@ def check_replacement():
             assert wait_until(lambda: address in open(cluster.config_path).read(), 70)
             time.sleep(1)
             cluster.start_replicas([3])
-            exit_code = command.wait(100)
+            exit_code = command.wait(300)
         finally:
             command.kill()
         cluster.processes[3].send_signal(signal.SIGSTOP)

@@ -12,10 +12,12 @@ import time
 from storage_cluster import IS_CONTROL, Cluster, ProductFault, log_message, run_test, wait_until
 
 MAX_AGE_S, ATTEMPT_COUNT = 30, 3
+# If the pauses of a loaded host since the last entry exceed twice this offset, none of that time counts toward ages.
+SETTINGS = "[protocol]\nmax_clock_offset_ms = 10000"
 
 
 def check_retention():
-    with Cluster("vsrlog", 1, 24120, disk_mib=100) as cluster:
+    with Cluster("vsrlog", 1, 24120, disk_mib=100, settings=SETTINGS) as cluster:
         client_binary = cluster.binary
         if not IS_CONTROL:
             cluster.binary = os.path.join(os.environ["EXAMPLE_DIR"], "wrapped_log_service")
@@ -30,7 +32,9 @@ def check_retention():
                 commit_time = time.monotonic()
             else:
                 cluster.fill_disk(0)
-        assert commit_time - start_time < MAX_AGE_S - 5, "the disk has filled too slowly"
+        assert commit_time - start_time < MAX_AGE_S - 5, (
+            "trigger missed: the disk has filled too slowly"
+        )
         assert not cluster.get_status()["is_serving"], "expected a full disk"
         for _ in range(ATTEMPT_COUNT):
             log_message(cluster.run_command("retention", "--max-age", f"{MAX_AGE_S}s"))

@@ -62,7 +62,9 @@ def check_behavior():
             create_transfers(writer, 8000)
             time.sleep(1)
             if read_with_interrupt(export, 0.003):
-                raise SetupError("the export has converted 8,000 transfers within 3 ms")
+                raise SetupError(
+                    "trigger missed: the export has converted 8,000 transfers within 3 ms"
+                )
     roll_back_disks(cluster)
     with LedgerClient.connect(cluster.config_path) as writer:
         for _ in range(NEW_TRANSFER_COUNT):

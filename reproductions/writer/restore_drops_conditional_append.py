@@ -115,7 +115,7 @@ def check_behavior():
     cluster.add_settings("")
     results = (append_and_crash(cluster, events, attempt) for attempt in range(MAX_ATTEMPT_COUNT))
     if (result := next(filter(None, results), None)) is None:
-        raise SetupError("no crash left two appends after the recorded commit")
+        raise SetupError("trigger missed: no crash left two appends after the recorded commit")
     primary, head_op = result
     restored = Cluster(cluster.directory.parent / "restored")
     if os.environ.get("MODE") == "backup":
