@@ -15,16 +15,18 @@ import time
 from deployment_fixture import IS_CONTROL, Deployment, wait_until
 
 replica_count = int(os.environ.get("REPLICA_COUNT", 1))
-with Deployment(node_count=5, zone_count=1) as deployment:
-    for node in range(5):
+# Nodes 0 to 4 have the catalog. The group gets the next ones, so the last node alone has no replica.
+node_count = 5 + replica_count + 1
+target = node_count - 1
+with Deployment(node_count=node_count, zone_count=1) as deployment:
+    for node in range(node_count):
         deployment.start_node(node)
-    assert wait_until(lambda: not any(map(deployment.get_unready_reason, range(5))), 60)
+    assert wait_until(lambda: not any(map(deployment.get_unready_reason, range(node_count))), 60)
     deployment.run_command(
         "group", "create", "orders", "--replica-count", replica_count, "--timeout-ms", 30000
     ).check_returncode()
     deployment.run_command("append", "-g", "orders", "first").check_returncode()
     members = deployment.list_groups()["orders"]["nodes"]
-    target = min(set(range(5)) - set(members))
     deployment.nodes[target].send_signal(signal.SIGSTOP)
 
     def get_state_and_nodes():
@@ -54,7 +56,7 @@ with Deployment(node_count=5, zone_count=1) as deployment:
             deployment.get_unready_reason(members[0]),
         )
         deployment.run_command("node", "drain", members[0], "--cancel")
-        for node in range(5):
+        for node in range(node_count):
             deployment.nodes[node].terminate()
             deployment.nodes[node].wait()
             deployment.start_node(node)
