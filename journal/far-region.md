@@ -1,34 +1,80 @@
-# A far region (a design, not built)
-
-**This design is built, but it is not part of the product yet.** Commit `cbce410c` has it, with a later version of this file that lists what remains. Revert `853d66da` to get it back.
+# A far region
 
 ## Problem
 
-Each standby in another region gets its own copy of the log. After the main region is lost, `force-new-cluster` gives the cluster a new id and new certificates.
-The old voters can still commit, so both sites can pay out the same balance, and nothing bounds the ops that the standbys lack.
+Each standby in another region got its own copy of the log. After the main region was lost, `force-new-cluster` gave the cluster a new id and new
+certificates. The old voters could still commit, so both sites paid out the same balance, and nothing bounded the ops that the standbys lacked.
 
-## Proposal
+## What is impossible
 
-| Part | Design |
-|---|---|
-| One copy | A member gets a `region`. The primary sends each `Prepare` to one standby of the far region, which [relays](relaying.md) it to the others. Their repairs and state transfers use peers of their own region first. |
-| The bound | A replicated setting `max_far_lag`, a duration. Each heartbeat of a far standby names its last durable op and the last heartbeat that it received. From a majority of the far standbys, that is a lease: the primary commits only while it is younger than `max_far_lag`, and while the oldest op that this majority lacks is too. Linearizable reads need the lease as well. A new primary has none until it is granted one. |
-| Detaching | An operator's command, the only entry that commits without the lease. It sets `max_far_lag` to unlimited. |
-| `failover` | It makes a majority of the far standbys store a fence with the next site epoch, after which they grant no lease. It waits for `max_far_lag` plus the permitted clock drift. It then starts a view from the longest of their logs, with them as the voters. The cluster id and the certificates stay. |
-| The site epoch | It precedes the view in every comparison, and is in the superblock and the hello. Clients ignore replies from a lower epoch than the highest that they have seen. |
-| Clients | The new view begins a [timeline](timelines.md), so consumers detect lost ops. `failover` leaves an op gap and ends all sessions, because a reply that a client has received may be lost. Ledger clients then register again and repeat their transfers by id. |
-| The old site | A replica that meets a higher epoch stops serving, and keeps its log after the last common op. A command replays that suffix and lists its transfers. The replica then rejoins as a standby by state transfer. |
-| Switching back | A planned `failover` first stops the admission of requests and waits until the other site has the whole log, so it loses nothing. |
+The aim was that a partitioned old site and the new one never both pay, that no clock decides this, and that commits do not wait for the far region.
+No protocol has all three.
+
+- If the old site confirms a payment before the far region has it, and the link then fails, the far region cannot tell that run from one without the payment.
+  It either never serves, or can pay the same balance again. No lease or fence helps, because the first payment precedes the failover.
+- An idle old site that may run N ops ahead cannot tell whether a failover has happened. Without a clock, it can confirm those ops at any later time.
+- With two sites, nothing excludes that one operator detaches while another fails over. That needs a witness in a third region.
+
+So the bound is a setting without a default, and both of its cases are built.
 
 ## The promise during a partition
 
-The main region commits for at most `max_far_lag`, and those ops are what a failover can lose. The sites never commit at the same time, unless a clock drifts beyond its bound, or one operator detaches
-while another fails over. Two sites cannot exclude the latter, so `failover` refuses if it knows of a detachment, and a witness in a third region could decide it.
-A lost op may have paid out a balance that the new site still shows. Only `max_far_lag = 0`, which waits for the far region in each commit, prevents that.
+| | `max_lag_ops` = 0 | `max_lag_ops` = N | Needs a clock |
+|---|---|---|---|
+| Requests that the old site ever confirms and the new one lacks | None | At most N ops | No |
+| Both sites pay out one balance | Never | Only within those ops | No |
+| A far standby shows an op that is later lost | Never | Never | No |
+| The old site admits a request or begins a linearizable read after the new one serves | No | No | Yes: a lease of 2 s, a delay of 3 s |
+| Cost for a commit | One far round trip | None below the bound | |
 
-## Order of work
+All of it assumes that nobody detaches the far region during the same partition. With N above 0, an entry that was admitted within the lease can commit after
+it. The old site answers stale reads and subscriptions until it meets the new one. [The manual](../docs/far-region.md) has the commands, and
+[the protocol](../docs/membership-protocol.md#a-far-region) the rules.
 
-1. The relay, which needs no new state. Measure the link's bytes.
-2. The lease and the detachment in the model check, with the invariant that no site commits after the other's fence has expired.
-3. The site epoch and `failover` in the simulator, with a checker that permits the loss of only the ops within the bound.
-4. The listing and the return of the old site.
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| The unit of the bound | The first proposal was a duration, which makes the loss depend on clocks. Bytes would need a count across views. | Ops. The lease remains, and only narrows the time in which the old site can use them. |
+| Where it applies | A limit on commits also stops `ViewStart` and the entry that detaches. | Admission, so the commit rule is unchanged. Only N = 0 limits commits, and a request to detach lifts that for one health timeout, without admissions. |
+| Standbys with different logs | A fence, and then a log that the command selects. A standby that misses it may have applied lost ops, and its commit number and checkpoints would mislead the others. | A far standby commits only what a majority of them has. The failover is then an ordinary view change, without a fence or a merge, and a late standby just truncates. |
+| Who defines the new membership | If the command names the voters, two commands can define one epoch differently. | A function of the attachment. The price is that members and version cannot change while attached. |
+| Ordering the two sites | A site number in every message and in the superblock. | The top 8 bits of the epoch and of the view. No header or comparison changes. It allows 255 failovers, and 2^24 views between two. |
+| Sessions | An op gap, as after a restore, would need a rewrite of the log. | The client ends its session, and replicas drop the requests of the earlier generation. Timelines tell consumers. |
+| The old site | Truncating its log would need an undo of applied ops. | It stops and keeps its directory. `backup create --offline`, `restore` and `export --missing-from` list its transfers by id. It rejoins empty. |
+
+## What failed
+
+- **Trimming can stop the far region for good.** A far standby must not fetch a checkpoint beyond the kept op, so it needs the log. Delaying the checkpoint's
+  `Digest` entry until the checkpoint is kept did not suffice: the plain log has no digests, and a checkpoint is also saved after a timeout. The far majority now
+  holds the existing lease on the log without expiry. That lease has a size limit, and a restart of the voters forgets it. Beyond it, only a detachment helps.
+- **New fields in `MembershipRecord` broke the backup catalog,** which used its `serde` form with `postcard`. The catalog now has a fixed tuple of the old fields.
+- A primary that waited for the far region counted as stalled, and handed over again and again. That wait no longer counts.
+- A refused detachment left N = 0 unenforced for the rest of the view.
+
+## Tests
+
+| Test | Covers |
+|---|---|
+| `hazards::far_region`, 15 scripts with a round trip of 70 ms | The bound across restarts, detaching, both modes of a failover, the lease, lost sessions, a late and an erased standby, rejoining, switching back, a second failover, and exactly one copy on the link |
+| Its random script | Restarts and partitions before a failover. It runs 12 seeds, or `VSRLOG_FAR_SEED_COUNT`; 400 passed. |
+| The simulator's checkers | The bound of each request, and that no op is lost which a far standby has committed. They rewind to the kept op at a failover. |
+| `far-*.patch` | Five planted bugs, each of which fails its test |
+| `cluster::membership`, three tests | A running client across a failover, a consumer of a lost op, rejoining, switching back and detaching, over QUIC |
+| `binary::far_region` of `fernhollow` | The commands and the listing, with processes |
+
+## What remains, in order
+
+1. Run the whole CI. Besides the tests above, only these have run: the simulator's tests without the fixed seeds, 500 seeds, the tests of `vsrlog-format`,
+   `vsrlog-core` and `vsrlog-client-core`, and those of membership, commands, backups and old formats. Six older planted bugs were regenerated, and not run again.
+2. **Nothing is measured with real processes:** the p99 at 150,000 transfers/s, the link's bytes, the time of a failover, and `mission`. The harness has only three zones and
+   six voters, and needs standbys and a `failover` fault. The peers' median round trip enters every timeout, so a far region with half of the members raises them.
+   Heartbeats are not relayed. Repairs and state transfers do not prefer the own region.
+3. Check a backup location and an archive that both sites have written. The cluster id is the same, and the logs fork. Use a new backup location after a failover until then.
+4. A consumer of a lost op gets `RolledBack`, whose text does not name a failover. A bare op, as in `read_at`, gets a second meaning. While the old site is down, a subscription
+   to a trimmed op times out, because `Trimmed` needs an answer from every member.
+5. Add far regions to the simulator's random driver, with six voters, demotions and disk faults, and to the model check.
+6. Show the far region and its lag in the `status` table and the metrics. A standby that waits for its far peers after a restart reports that it is catching up.
+7. Groups of a deployment are untested. Their catalog does not know of a far region, and a sleeping group has no lease.
+8. Python, Go and Java get the client's behavior from the shared core, untested, and have no calls to attach or fail over.
+9. Allow changes of members and versions while attached. One command could replace the three that list the lost transfers.

@@ -45,6 +45,7 @@ mod certificate;
 mod child_processes;
 mod cluster;
 mod deployment;
+mod far_region;
 mod handover;
 mod init;
 mod inspect;
@@ -132,6 +133,11 @@ pub enum OperatorCommand {
     /// Add, replace, remove, promote and demote replicas of the running cluster.
     #[command(subcommand)]
     Member(member::Command),
+    /// Attach or detach the standbys of another region.
+    #[command(subcommand)]
+    FarRegion(far_region::Command),
+    /// After the loss of the voters' region, make the far region the voters. The ops that it lacks are lost.
+    Failover(ClientArguments),
     /// List, issue, renew and revoke certificates, and rotate their authority.
     #[command(subcommand)]
     Certificate(certificate::Command),
@@ -177,6 +183,8 @@ impl OperatorCommand {
             Self::ResetTime(arguments) => reset_time::run_command(&arguments),
             Self::KeepState(arguments) => keep_state::run_command(&arguments),
             Self::Member(command) => member::run_command(&command),
+            Self::FarRegion(command) => far_region::run_command(&command),
+            Self::Failover(arguments) => far_region::run_failover(&arguments),
             Self::Certificate(command) => certificate::run_command(command),
             Self::Inspect(arguments) => inspect::run_inspect(&arguments),
             Self::Verify(arguments) => inspect::run_verify(&arguments, create_state_machine),

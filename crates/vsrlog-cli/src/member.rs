@@ -372,14 +372,20 @@ fn add_remedy(error: anyhow::Error) -> anyhow::Error {
     anyhow!("{error}; {remedy}")
 }
 
-fn print_membership(membership: &Membership) -> anyhow::Result<()> {
+pub(crate) fn print_membership(membership: &Membership) -> anyhow::Result<()> {
     let (voters, standbys): (Vec<_>, Vec<_>) =
         membership.iter_replicas().partition(|&id| membership.is_voter(id));
     let standbys = if standbys.is_empty() { "none".to_owned() } else { format_list(standbys) };
     let (epoch, voters) = (membership.get_epoch(), format_list(voters));
     let tolerance = (membership.find_rollback_tolerance())
         .map_or(String::new(), |count| format!("; rollback tolerance {count}"));
-    print_line(&format!("Epoch {epoch}: voters {voters}; standbys {standbys}{tolerance}"))
+    let far_region = membership.find_far_region().map_or(String::new(), |region| {
+        let standbys = format_list(region.replicas.iter());
+        format!("; far region {standbys}, at most {} ops behind", region.max_lag_ops)
+    });
+    print_line(&format!(
+        "Epoch {epoch}: voters {voters}; standbys {standbys}{tolerance}{far_region}"
+    ))
 }
 
 fn find_refusal(error: &ClientError) -> Option<&ChangeRefusal> {

@@ -395,6 +395,13 @@ impl Client {
     /// Handles a message from a replica.
     pub fn handle_message(&mut self, now: Instant, message: Message) {
         self.context.now = now;
+        let generation = self.get_membership().get_epoch().get_generation();
+        // The old site may still answer after a failover. Only an operator's queries may go there.
+        if message.epoch.get_generation() < generation
+            && !matches!(message.payload, Payload::StatusReply(..) | Payload::OperatorResponse(..))
+        {
+            return;
+        }
         self.context.router.observe_message(now, &message);
         self.context.silence.record_arrival(now, message.sender);
         let is_stale = self.context.router.is_stale(message.view);
@@ -452,7 +459,11 @@ impl Client {
             }
             Payload::MembershipNotification(_, body) => {
                 if let Some(membership) = Membership::decode(body.get_bytes()) {
+                    let is_failover = membership.get_epoch().get_generation() > generation;
                     context.router.learn_membership(membership);
+                    if is_failover {
+                        self.requests.handle_failover(context);
+                    }
                     self.queries.iter_mut().for_each(|queue| queue.check_target(context));
                 }
             }

@@ -396,6 +396,14 @@ impl RequestPipeline {
         }
     }
 
+    /// Ends the session without naming it again. The failover may have lost it, and given its id to another one.
+    pub(super) fn handle_failover(&mut self, context: &mut Context) {
+        self.session = Session::Absent;
+        self.previous_session = SessionId(0);
+        self.end_session(context, CallError::SessionExpired);
+        self.send_requests(context);
+    }
+
     fn abandon_shared_session(&mut self, context: &mut Context) {
         self.end_session(context, CallError::SessionConflict { execution: Execution::Unknown });
         self.send_requests(context);

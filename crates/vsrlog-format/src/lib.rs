@@ -11,6 +11,7 @@ pub mod chunk;
 pub mod digest;
 pub mod entry;
 pub mod execution;
+pub mod far_region;
 pub mod format;
 pub mod history;
 pub mod history_summary;

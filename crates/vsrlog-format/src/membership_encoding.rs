@@ -38,10 +38,17 @@ impl TryFrom<FirstFormatMembership> for Membership {
 impl Membership {
     /// Returns the encoding on disk and on the wire: the first format, then the tie-breakers of this
     /// epoch and the previous one unless both are empty, and then the rollback tolerance if there is one.
+    /// With a far region or after a failover, the tie-breakers, the optional tolerance and those two fields are all present.
     pub fn encode(&self) -> Vec<u8> {
         let bytes = postcard::to_stdvec(&FirstFormatMembership::from(self.clone()));
         let mut bytes = bytes.expect("a vector has no size limit");
         let MembershipRecord { tie_breakers, previous_tie_breakers, .. } = self.clone().into();
+        let far_fields = (self.find_far_region(), self.find_promoted_epoch());
+        if far_fields != (None, None) {
+            let tolerance = self.find_rollback_tolerance();
+            let fields = (tie_breakers, previous_tie_breakers, tolerance, far_fields);
+            return postcard::to_extend(&fields, bytes).expect("a vector has no size limit");
+        }
         if tie_breakers.0 | previous_tie_breakers.0 != 0 {
             bytes = postcard::to_extend(&(tie_breakers, previous_tie_breakers), bytes)
                 .expect("a vector has no size limit");
@@ -58,21 +65,49 @@ impl Membership {
             [] | [_] => (Default::default(), remainder),
             _ => postcard::take_from_bytes(remainder).ok()?,
         };
-        let rollback_tolerance = match *remainder {
-            [] => None,
-            [tolerance] => Some(tolerance),
-            _ => return None,
+        let (rollback_tolerance, far_region, promoted_epoch) = match *remainder {
+            [] => (None, None, None),
+            [tolerance] => (Some(tolerance), None, None),
+            _ => match postcard::take_from_bytes(remainder).ok()? {
+                (fields @ ((_, Some(_), _) | (_, _, Some(_))), []) => fields,
+                _ => return None,
+            },
         };
         let record = Self::try_from(first_format).ok()?.into();
-        MembershipRecord { rollback_tolerance, tie_breakers, previous_tie_breakers, ..record }
-            .try_into()
-            .ok()
+        MembershipRecord {
+            rollback_tolerance,
+            tie_breakers,
+            previous_tie_breakers,
+            far_region,
+            promoted_epoch,
+            ..record
+        }
+        .try_into()
+        .ok()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn far_region_and_failover_are_encoded() {
+        let mut record = MembershipRecord::from(Membership::new(Epoch(7), vec![0, 1]).unwrap());
+        record.members[1].role = crate::quorum::MemberRole::Standby;
+        let (replicas, attach_epoch) = (ReplicaSet(0b10), Epoch(5));
+        record.far_region =
+            Some(crate::far_region::FarRegion { replicas, max_lag_ops: 0, attach_epoch });
+        for rollback_tolerance in [None, Some(0)] {
+            let attached =
+                Membership::try_from(MembershipRecord { rollback_tolerance, ..record.clone() })
+                    .unwrap();
+            for membership in [attached.create_failover_membership().unwrap(), attached] {
+                assert_eq!(Membership::decode(&[membership.encode(), vec![0]].concat()), None);
+                assert_eq!(Membership::decode(&membership.encode()), Some(membership));
+            }
+        }
+    }
 
     #[test]
     fn both_encodings_are_decoded() {

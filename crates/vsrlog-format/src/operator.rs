@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::quorum::{Durability, InvalidMembership, Member};
 use crate::stage_records::{StageBatch, StageQuery};
-use crate::types::{Epoch, OpNumber, ReplicaId, Timestamp, View};
+use crate::types::{Epoch, OpNumber, ReplicaId, ReplicaSet, Timestamp, View};
 
 /// A command for one replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,20 @@ pub enum OperatorCommand {
     MarkTime(Timestamp),
     /// Asks for the timestamps of requests. The runtime answers it, because it has the clock.
     SampleStages(StageQuery),
+    /// Asks the primary to start an epoch with the same members and another [far region](crate::far_region).
+    SetFarRegion {
+        /// The epoch to end.
+        epoch: Epoch,
+        /// The standbys of the far region, or none to detach it.
+        replicas: ReplicaSet,
+        /// See [`FarRegion::max_lag_ops`](crate::far_region::FarRegion::max_lag_ops).
+        max_lag_ops: u64,
+    },
+    /// Asks a standby of the far region to make that region the voters. It cannot be undone.
+    Failover {
+        /// The epoch that attached the far region, so that a repetition has no effect.
+        attach_epoch: Epoch,
+    },
 }
 
 impl OperatorCommand {
@@ -62,7 +76,20 @@ impl OperatorCommand {
             Self::SetRollbackTolerance { epoch, tolerance } => {
                 format!("end epoch {epoch} with the rollback tolerance {tolerance}")
             }
-            Self::TakeCheckpoint | Self::KeepState | Self::MarkTime(_) | Self::SampleStages(_) => {
+            Self::SetFarRegion { epoch, replicas: ReplicaSet(0), .. } => {
+                format!("end epoch {epoch} without a far region")
+            }
+            Self::SetFarRegion { epoch, replicas, max_lag_ops } => {
+                let ids = Vec::from_iter(replicas.iter().map(|replica| replica.0));
+                format!(
+                    "end epoch {epoch} with the far region {ids:?} and a lag of {max_lag_ops} ops"
+                )
+            }
+            Self::Failover { .. }
+            | Self::TakeCheckpoint
+            | Self::KeepState
+            | Self::MarkTime(_)
+            | Self::SampleStages(_) => {
                 return None;
             }
         })
@@ -161,6 +188,30 @@ pub enum ChangeRefusal {
         "the rollback tolerance can be at most {max_tolerance}, because more rollbacks could lose a commit"
     )]
     ToleranceTooHigh { max_tolerance: usize },
+    #[error(
+        "the members, the rollback tolerance and the version cannot change while a far region is attached: \
+         detach it first"
+    )]
+    FarRegionAttached,
+}
+
+/// Why a client does not request a failover.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "the error messages describe the variants")]
+pub enum FailoverRefusal {
+    #[error("no member answers")]
+    NoAnswer,
+    #[error("no far region is attached in epoch {epoch}, so nothing bounds what the standbys lack")]
+    NotAttached { epoch: Epoch },
+    #[error(
+        "replica {replica} is a primary that serves; `member promote` moves the voters without a loss"
+    )]
+    PrimaryIsServing { replica: ReplicaId },
+    #[error(
+        "it needs {required_count} standbys of the far region with their data, and {standby_count} answer"
+    )]
+    TooFewStandbys { standby_count: usize, required_count: usize },
 }
 
 /// The result of an accepted [`OperatorCommand`].
@@ -231,6 +282,16 @@ pub enum OperatorError {
     CheckpointRequired { replica: ReplicaId, min_op: OpNumber },
     #[error("the cluster cannot record that the time has passed, because its disks are full")]
     NoSpaceForTimeMark,
+    #[error("the failover is refused: {0}")]
+    FailoverRefused(#[from] FailoverRefusal),
+    #[error(
+        "replica {replica} is not a standby of a far region that epoch {attach_epoch} attached"
+    )]
+    NotFarStandby { replica: ReplicaId, attach_epoch: Epoch },
+    #[error(
+        "the log of replica {replica} ends before epoch {attach_epoch}, which attached the far region"
+    )]
+    LogBeforeAttachment { replica: ReplicaId, attach_epoch: Epoch },
 }
 
 /// The answer to an [`OperatorCommand`].

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use crate::far_region::FarRegion;
 use crate::message::RecoveryState;
 use crate::types::{Epoch, ReplicaId, ReplicaSet, View};
 
@@ -38,6 +39,10 @@ pub enum InvalidMembership {
     FirstPrimary(ReplicaId),
     #[error("the tie-breakers {0:?} are not the demoted voters, or would break a quorum")]
     TieBreakers(ReplicaSet),
+    #[error("replica {0} is in the far region, and must be a standby while that is attached")]
+    FarStandby(ReplicaId),
+    #[error("a far region has 1 to {MAX_VOTER_COUNT} standbys, not {0}")]
+    FarStandbyCount(usize),
 }
 
 /// Whether a member counts in quorums.
@@ -114,6 +119,12 @@ pub struct MembershipRecord {
     /// The tie-breakers of the epoch before. They need not be members any more.
     #[serde(default)]
     pub previous_tie_breakers: ReplicaSet,
+    /// The attached far region.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub far_region: Option<FarRegion>,
+    /// The `attach_epoch` of the far region that the last failover promoted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub promoted_epoch: Option<Epoch>,
 }
 
 /// The replicas that have weight in one epoch.
@@ -254,6 +265,17 @@ impl TryFrom<MembershipRecord> for Membership {
         if ![ReplicaSet(0), select_tie_breakers(&record.members)].contains(&record.tie_breakers) {
             return Err(InvalidMembership::TieBreakers(record.tie_breakers));
         }
+        if let Some(FarRegion { replicas: standbys, .. }) = record.far_region {
+            let is_standby = |id| {
+                (record.members.iter())
+                    .any(|member| member.id == id && member.role == MemberRole::Standby)
+            };
+            if !(1..=MAX_VOTER_COUNT).contains(&standbys.count_replicas()) {
+                return Err(InvalidMembership::FarStandbyCount(standbys.count_replicas()));
+            } else if let Some(id) = standbys.iter().find(|&id| !is_standby(id)) {
+                return Err(InvalidMembership::FarStandby(id));
+            }
+        }
 
         // Zones are interleaved, so that consecutive primaries do not fail together.
         let count_predecessors = |voter: &Member| {
@@ -326,6 +348,16 @@ impl Membership {
     /// Returns the number of disks that may be silently rolled back at the same time, if it has been set.
     pub fn find_rollback_tolerance(&self) -> Option<u8> {
         self.0.record.rollback_tolerance
+    }
+
+    /// Returns the attached far region.
+    pub fn find_far_region(&self) -> Option<FarRegion> {
+        self.0.record.far_region
+    }
+
+    /// Returns the `attach_epoch` of the far region that the last failover promoted.
+    pub fn find_promoted_epoch(&self) -> Option<Epoch> {
+        self.0.record.promoted_epoch
     }
 
     /// Returns the voters and standbys in the order of their ids.
@@ -518,6 +550,11 @@ impl Membership {
                 voting_set.compute_rollback_weight(unverified, rollback_tolerance);
             (voting_set.compute_weight(replicas), voting_set.compute_vote_quorum(rollback_weight))
         };
+        // A log from before the attachment may lack ops that a far standby has committed.
+        let is_complete = |epoch| votes.clone().any(|vote| vote.head_epoch >= epoch);
+        if !self.find_promoted_epoch().is_none_or(is_complete) {
+            return (0, self.get_view_change_quorum());
+        }
         match count_among(self.0.previous) {
             (weight, quorum) if weight < quorum && !has_epoch_started => (weight, quorum),
             _ => count_among(self.0.current),

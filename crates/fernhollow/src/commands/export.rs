@@ -1,13 +1,14 @@
 //! `fernhollow export`: the decided transfers and their results, as JSON Lines or CSV in log order.
 
 use std::io::{self, Write};
+use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 
 use anyhow::anyhow;
-use fernhollow::{ExportedTransfer, LedgerError, LostFields};
+use fernhollow::{ExportedTransfer, LedgerClient, LedgerError, LostFields, MAX_BATCH_SIZE};
 use tokio::sync::oneshot;
-use vsrlog::{OpNumber, Position, ReplicaId};
+use vsrlog::{Config, OpNumber, Position, ReplicaId};
 use vsrlog_cli::{
     ClientArguments, exit_between_batches_on_signal, exit_when_output_closes, report_outage,
     write_whole_batch,
@@ -45,6 +46,10 @@ pub(crate) struct Arguments {
     /// Also print what remains of the ops from which release 0.1.0 discarded transfers.
     #[arg(long)]
     allow_incomplete: bool,
+    /// Print only the transfers that the cluster with this configuration file lacks, or has with other fields or
+    /// another result. It lists what a failover has lost.
+    #[arg(long, value_name = "FILE", conflicts_with = "follow")]
+    missing_from: Option<PathBuf>,
     /// Read from this replica only.
     #[arg(long, short, value_name = "ID")]
     replica: Option<u8>,
@@ -98,6 +103,7 @@ fn fetch_transfers(
         to_time,
         follow,
         allow_incomplete,
+        missing_from,
         replica,
         client,
         ..
@@ -107,6 +113,10 @@ fn fetch_transfers(
     }
     run_with_ledger(&client, async |client| {
         let client = client.with_read_replica(replica.map(ReplicaId));
+        let other_ledger = match missing_from {
+            Some(path) => Some(LedgerClient::connect(&Config::load(path)?).await?),
+            None => None,
+        };
         if let Some(to_op) = to_op {
             // An op that a restore discarded would silently end the export at the restored op.
             client.get_log_client().resolve_position(OpNumber(to_op.saturating_add(1))).await?;
@@ -150,11 +160,32 @@ fn fetch_transfers(
             if transfers.first().is_some_and(|first| !first.lost_fields.timestamp) {
                 start_time_ns = 0;
             }
+            if let Some(other_ledger) = &other_ledger {
+                transfers = select_missing_transfers(other_ledger, &transfers).await?;
+            }
             if !consume(transfers) {
                 return Ok(());
             }
         }
     })
+}
+
+/// Returns those of `transfers` that `ledger` is not known to have with the same fields and result.
+async fn select_missing_transfers(
+    ledger: &LedgerClient,
+    transfers: &[ExportedTransfer],
+) -> Result<Vec<ExportedTransfer>, LedgerError> {
+    let mut missing_transfers = Vec::new();
+    for batch in transfers.chunks(MAX_BATCH_SIZE) {
+        let ids = Vec::from_iter(batch.iter().map(|exported| exported.transfer.id));
+        for (exported, state) in batch.iter().zip(ledger.lookup_transfers(&ids).await?.results) {
+            let other = state.to_exported().map(|other| (other.transfer, other.result));
+            if other != Some((exported.transfer, exported.result)) {
+                missing_transfers.push(*exported);
+            }
+        }
+    }
+    Ok(missing_transfers)
 }
 
 #[inline(always)]

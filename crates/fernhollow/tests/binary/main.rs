@@ -14,6 +14,7 @@ mod disk_fixture;
 mod disk_format;
 mod errors;
 mod failover;
+mod far_region;
 #[path = "../../../vsrlog-cli/tests/binary/fixture.rs"]
 mod fixture;
 mod full_disk;

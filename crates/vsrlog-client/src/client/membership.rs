@@ -282,7 +282,7 @@ impl Client {
 
     /// Sends the command for the current membership until there is none. A refusal that a view change or
     /// a short lag can cause is final only at the timeout, which starts again while a removal's verification advances.
-    async fn repeat_command(
+    pub(super) async fn repeat_command(
         &self,
         create_command: impl Fn(&Membership) -> Result<Option<OperatorCommand>, ClientError>,
     ) -> Result<Membership, ClientError> {

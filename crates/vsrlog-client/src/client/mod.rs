@@ -6,6 +6,7 @@ mod cursor;
 mod deployment;
 mod driver;
 mod error;
+mod far_region;
 mod fetch_size;
 mod lineage;
 mod local_link;

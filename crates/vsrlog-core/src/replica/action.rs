@@ -99,6 +99,15 @@ pub enum FatalError {
         /// An epoch without the replica.
         epoch: Epoch,
     },
+    /// A failover has replaced the voters, and the log of this replica may have ops that the cluster has lost.
+    #[error(
+        "a failover has started epoch {epoch} without this replica's log: keep the data directory to list the \
+         lost ops, and start the replica with an empty one"
+    )]
+    FailedOver {
+        /// An epoch after the failover.
+        epoch: Epoch,
+    },
     /// The cluster has admitted another process as this replica.
     #[error(
         "another process has replaced this one as the same replica: run only one of them, and erase \

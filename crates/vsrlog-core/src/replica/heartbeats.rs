@@ -163,6 +163,9 @@ impl Replica {
         }
         self.join_round(heartbeat);
         self.consensus.learn_commit(heartbeat.commit);
+        if self.consensus.get_membership().is_far_standby(sender) {
+            self.consensus.learn_kept_op(heartbeat.commit);
+        }
         self.resumption.record_heartbeat(sender, heartbeat);
         self.log_time.record_time_reset_count(&mut self.clock, heartbeat.time_reset_count);
         // A resignation is acted on at once, and not at the next tick.

@@ -42,6 +42,10 @@ impl Replica {
             Ok(OperatorCommand::SetRollbackTolerance { epoch, tolerance }) => {
                 self.request_rollback_tolerance(epoch, tolerance)
             }
+            Ok(OperatorCommand::SetFarRegion { epoch, replicas, max_lag_ops }) => {
+                self.request_far_region(epoch, replicas, max_lag_ops)
+            }
+            Ok(OperatorCommand::Failover { attach_epoch }) => self.request_failover(attach_epoch),
             Ok(OperatorCommand::ChangeMembership(change)) => self.request_membership_change(change),
             Ok(OperatorCommand::ResetTime { operator_time }) => {
                 self.request_time_reset(operator_time)

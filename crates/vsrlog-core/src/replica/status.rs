@@ -97,6 +97,9 @@ pub struct ReplicaStatus {
     pub wait_reason: Option<WaitReason>,
     /// Whether it is a primary that can commit and answer requests. It need not be ready for that.
     pub is_serving: bool,
+    /// The last op that the last failover has kept of the old site's log, if that failover is recent.
+    #[serde(default)]
+    pub failover_op: Option<OpNumber>,
     /// Why its view replaced the one before.
     pub view_reason: ViewChangeReason,
     /// When its certificate expires. The server sets it, because the protocol knows no certificates.
@@ -296,6 +299,13 @@ pub enum WaitReason {
          force-new-cluster if their disks are lost"
     )]
     RequiredPeer { replica: ReplicaId, peer: ReplicaId },
+    #[error(
+        "requests wait for a majority of the far region: start or reconnect its standbys, or run \
+         `far-region detach` once it is certain that nobody fails over to it"
+    )]
+    FarRegion,
+    #[error("after a failover, the primary waits 3 s for the old site to stop serving")]
+    FailoverDelay,
 }
 
 /// The result of [`Replica::get_log_progress`].
@@ -364,6 +374,7 @@ impl Replica {
             repair_response_count: self.repair.get_response_count(),
             wait_reason: self.find_wait_reason(),
             is_serving: self.is_serving(),
+            failover_op: self.find_failover_op(),
             view_reason: self.liveness.get_view_reason().get_reason(),
             clock: self.log_time.get_clock_status(&create_context!(self)),
             certificate: None,
@@ -447,6 +458,8 @@ impl Replica {
         {
             let required_count = self.consensus.get_membership().get_replication_quorum();
             Some(WaitReason::ReplicationQuorum { replica_count, required_count })
+        } else if let Some(reason) = self.find_far_region_wait() {
+            Some(reason)
         } else if self.liveness.get_health().are_commits_stalled(&create_context!(self)) {
             Some(WaitReason::CommitStalled { op: self.consensus.get_commit() })
         } else {

@@ -79,6 +79,11 @@ impl CheckpointChecker {
         );
     }
 
+    /// Records that a failover has lost the ops after `op`.
+    pub(super) fn forget_checkpoints_after(&mut self, op: OpNumber) {
+        self.descriptors.split_off(&(op + 1));
+    }
+
     pub(crate) fn iter_chunks(
         &self,
         checkpoint: &CheckpointDescriptor,

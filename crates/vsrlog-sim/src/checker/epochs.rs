@@ -2,6 +2,8 @@
 //!
 //! The quorums are restated here, so that a mistake in the core's arithmetic is not shared.
 
+use std::collections::BTreeMap;
+
 use vsrlog_format::message::RecoveryState;
 use vsrlog_format::quorum::{MemberRole, Membership};
 use vsrlog_format::types::{Epoch, ReplicaId, ReplicaSet};
@@ -81,13 +83,12 @@ pub(crate) struct CastVote {
 }
 
 pub(crate) struct EpochChecker {
-    /// By epoch.
-    epochs: Vec<(Membership, Quorums)>,
+    epochs: BTreeMap<Epoch, (Membership, Quorums)>,
 }
 
 impl EpochChecker {
     pub(crate) fn new(membership: &Membership) -> Self {
-        Self { epochs: vec![(membership.clone(), Quorums::new(membership))] }
+        Self { epochs: [(Epoch(0), (membership.clone(), Quorums::new(membership)))].into() }
     }
 
     /// Records the commit of a `Reconfigure` entry that was created in `epoch`.
@@ -101,11 +102,26 @@ impl EpochChecker {
         assert!(next.get_version() >= last.get_version(), "epoch {next_epoch} lowers the version");
         let voters = self.get_quorums(epoch).voters;
         assert!(voters.iter().all(|id| next.contains(id)), "epoch {next_epoch} removes a voter");
-        self.epochs.push((next.clone(), Quorums::new(next)));
+        self.epochs.insert(next_epoch, (next.clone(), Quorums::new(next)));
+    }
+
+    /// Records a membership that a replica has entered by a failover. Its voters must be an attached far region.
+    pub(super) fn record_failover(&mut self, next: &Membership) {
+        let attach_epoch = next.find_promoted_epoch().expect("a failover names its far region");
+        let region = self.get_membership(attach_epoch).find_far_region();
+        let voters = region.map(|region| region.replicas);
+        assert!(voters == Some(next.get_voters()), "{next:?} does not promote {region:?}");
+        self.epochs.entry(next.get_epoch()).or_insert((next.clone(), Quorums::new(next)));
+    }
+
+    /// Returns the epoch whose voters must end for `epoch` to start, or `epoch` if there is none.
+    fn get_previous_epoch(&self, epoch: Epoch) -> Epoch {
+        let is_failover = self.get_membership(epoch).is_failover_epoch();
+        Epoch(epoch.0.saturating_sub(u32::from(!is_failover)))
     }
 
     pub(crate) fn get_last_membership(&self) -> &Membership {
-        &self.epochs.last().expect("epoch 0 exists").0
+        &self.epochs.values().next_back().expect("epoch 0 exists").0
     }
 
     pub(crate) fn get_membership(&self, epoch: Epoch) -> &Membership {
@@ -117,18 +133,18 @@ impl EpochChecker {
     }
 
     fn get_epoch(&self, epoch: Epoch) -> &(Membership, Quorums) {
-        let record = self.epochs.get(epoch.0 as usize);
+        let record = self.epochs.get(&epoch);
         record
             .unwrap_or_else(|| panic!("epoch {epoch} is in use, but no committed entry defines it"))
     }
 
     pub(crate) fn iter_quorums(&self) -> impl Iterator<Item = Quorums> {
-        self.epochs.iter().map(|&(_, quorums)| quorums)
+        self.epochs.values().map(|&(_, quorums)| quorums)
     }
 
     /// Returns whether `replica` has weight in `epoch` or in the one before.
     pub(super) fn is_in_voting_set(&self, epoch: Epoch, replica: ReplicaId) -> bool {
-        (epoch.0.saturating_sub(1)..=epoch.0)
+        (self.get_previous_epoch(epoch).0..=epoch.0)
             .any(|epoch| self.get_quorums(Epoch(epoch)).has_weight(replica))
     }
 
@@ -143,7 +159,7 @@ impl EpochChecker {
                 && self.is_in_voting_set(epoch, vote.replica)
         };
         let has_started = votes.iter().filter(can_vote).any(|vote| vote.head_epoch == epoch);
-        let first_epoch = epoch.0.saturating_sub((!has_started).into());
+        let first_epoch = if has_started { epoch.0 } else { self.get_previous_epoch(epoch).0 };
         (first_epoch..=epoch.0).map(|epoch| self.get_quorums(Epoch(epoch)))
     }
 

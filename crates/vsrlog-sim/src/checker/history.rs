@@ -83,6 +83,17 @@ impl HistoryChecker {
         self.check_error(call);
     }
 
+    /// Records that a failover has lost the ops after `op`. Later calls need not observe them.
+    pub(crate) fn forget_executions_after(&mut self, op: OpNumber) {
+        self.executions.retain(|execution| execution.op <= op);
+        let version = self.executions.len() as u64;
+        self.returned_version = self.returned_version.min(version);
+        for record in &mut self.calls {
+            record.min_version = record.min_version.min(version);
+            record.execution.take_if(|execution| execution.op > op);
+        }
+    }
+
     pub(crate) fn record_result(&mut self, call: CallId, result: Result<Reply, CallError>) {
         if let Ok(reply) = &result {
             self.check_reply(call, reply);

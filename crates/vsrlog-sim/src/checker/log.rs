@@ -53,12 +53,24 @@ pub(crate) struct LogChecker {
     /// The committed log. Op 1 is at index 0.
     committed: Vec<EntryHeader>,
     last_request_numbers: BTreeMap<SessionId, RequestNumber>,
+    /// The highest op that a far standby has committed. No failover may lose it.
+    pub(super) far_commit: OpNumber,
+    /// The committed entries that the last failover has lost.
+    pub(crate) lost_entries: Vec<EntryHeader>,
 }
 
 impl LogChecker {
     pub(crate) fn new(membership: &Membership) -> Self {
         let (branches, committed, last_request_numbers) = Default::default();
-        Self { epochs: EpochChecker::new(membership), branches, committed, last_request_numbers }
+        let (far_commit, lost_entries) = Default::default();
+        Self {
+            epochs: EpochChecker::new(membership),
+            branches,
+            committed,
+            last_request_numbers,
+            far_commit,
+            lost_entries,
+        }
     }
 
     pub(crate) fn get_committed_log(&self) -> &[EntryHeader] {
@@ -127,6 +139,52 @@ impl LogChecker {
         }
         branch.entries.push(record);
         true
+    }
+
+    /// Returns whether a view of a later generation than `view` has started. The committed log is then no longer that of `view`.
+    pub(crate) fn is_before_failover(&self, view: View) -> bool {
+        (self.branches.values().next_back())
+            .is_some_and(|last| view < last.get_epoch().get_lowest_view())
+    }
+
+    /// If `header` begins the first view after a failover, removes what its log lacks from the committed log, and returns
+    /// the last op that remains.
+    pub(super) fn observe_failover(&mut self, header: &EntryHeader) -> Option<OpNumber> {
+        let lowest_view = header.epoch.get_lowest_view();
+        if lowest_view == View(0) || self.branches.range(lowest_view..).next().is_some() {
+            return None;
+        }
+        let mut entries = self.branches.values().flat_map(|branch| &branch.entries);
+        let parent = entries.find(|record| record.header.checksum == header.parent_checksum);
+        let parent = parent.expect("a failover continues a log").header.to_head();
+        let kept_op = self.find_committed_prefix(&parent, parent.op).op;
+        assert!(
+            kept_op >= self.far_commit,
+            "a failover loses op {}, which a far standby has committed",
+            self.far_commit
+        );
+        self.lost_entries = self.committed.split_off(kept_op.0 as usize);
+        self.branches.values_mut().for_each(|branch| branch.commit = branch.commit.min(kept_op));
+        let requests = self.committed.iter().filter(|header| header.kind == EntryKind::Request);
+        self.last_request_numbers =
+            requests.map(|header| (header.session, header.request_number)).collect();
+        Some(kept_op)
+    }
+
+    /// Checks the bound on a request that a primary has created. It is restated from the far standbys' acknowledgements.
+    pub(super) fn check_far_lag(&self, header: &EntryHeader) {
+        let region = self.epochs.get_membership(header.epoch).find_far_region();
+        let Some(region) = region.filter(|region| region.max_lag_ops > 0) else { return };
+        let branch = &self.branches[&header.view];
+        let is_near = |replica: &ReplicaId| {
+            let op = branch.acknowledged_ops[replica.to_index()];
+            op >= branch.get_start_op() && header.op.count_since(op) <= region.max_lag_ops
+        };
+        assert!(
+            2 * region.replicas.iter().filter(is_near).count() > region.replicas.count_replicas(),
+            "op {} is a request beyond the bound of {region:?}",
+            header.op
+        );
     }
 
     fn start_view(&mut self, record: EntryRecord) {
@@ -202,6 +260,7 @@ impl LogChecker {
             synced_head.view,
             synced_head.op
         );
+        let is_old_site = self.is_before_failover(view);
         // The voters of an epoch count only for its own entries.
         let quorums = self.epochs.get_quorums(self.branches[&view].get_epoch());
         let branch = self.branches.get_mut(&view).expect("checked above");
@@ -210,6 +269,9 @@ impl LogChecker {
             return;
         }
         *acknowledged_op = op;
+        if is_old_site {
+            return;
+        }
         let (ops, lowest_op) =
             (branch.acknowledged_ops, branch.epoch_start_op.max(branch.commit + 1));
         let find_sources =
@@ -308,6 +370,9 @@ fn check_parent(parent: &EntryHeader, child: &EntryHeader) {
     let is_chained = child.parent_checksum == parent.checksum && op == parent.op + 1;
     assert!(is_chained, "entry {view}.{op} does not follow the last entry of its view");
     let is_in_epoch = match child.kind {
+        EntryKind::ViewStart if child.epoch.get_generation() > parent.epoch.get_generation() => {
+            true
+        }
         EntryKind::ViewStart => (parent.epoch.0..=parent.epoch.0 + 1).contains(&child.epoch.0),
         EntryKind::EpochStart => child.epoch.0 == parent.epoch.0 + 1,
         _ => child.epoch == parent.epoch,

@@ -72,6 +72,14 @@ impl SessionChecker {
         self.checked_count = committed_log.len();
     }
 
+    /// Records that a failover has shortened the committed log to `committed_log`.
+    pub(super) fn restart_at(&mut self, committed_log: &[EntryHeader]) {
+        self.live_sessions.clear();
+        self.active_times.clear();
+        committed_log.iter().for_each(|header| self.check_committed(header));
+        self.checked_count = committed_log.len();
+    }
+
     /// Returns whether the table is full, and `session` is not in its oldest three quarters.
     fn is_evictable(&self, session: SessionId) -> bool {
         self.live_sessions.len() >= self.max_session_count

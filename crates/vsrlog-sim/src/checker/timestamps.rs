@@ -145,6 +145,12 @@ impl TimestampChecker {
         self.is_reset_requested = true;
     }
 
+    /// Records that a failover has lost the ops after `op`.
+    pub(super) fn forget_executions_after(&mut self, op: OpNumber) {
+        self.executions.retain(|&(executed_op, _)| executed_op <= op);
+        self.last_context.take_if(|context| context.op > op);
+    }
+
     pub(crate) fn forget_faults(&mut self) {
         self.faults = Faults::default();
     }

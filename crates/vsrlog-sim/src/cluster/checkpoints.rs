@@ -249,6 +249,16 @@ impl Cluster {
                 self.coverage.record_mark("host: Removed");
                 !self.protocol.log.epochs.get_membership(epoch).contains(replica)
             }
+            FatalError::FailedOver { epoch } => {
+                let promoted_epoch =
+                    self.protocol.log.epochs.get_membership(epoch).find_promoted_epoch();
+                let region = self.get_status(replica).membership.find_far_region();
+                promoted_epoch.is_some()
+                    && region.is_none_or(|region| {
+                        Some(region.attach_epoch) != promoted_epoch
+                            || !region.replicas.contains(replica)
+                    })
+            }
             FatalError::UnsupportedVersion(_) => {
                 self.coverage.record_mark("host: UnsupportedVersion");
                 self.get_status(replica).supported_version < self.get_membership().get_version()

@@ -1,5 +1,6 @@
 //! Membership changes and binary versions in the scripting interface.
 
+use vsrlog_format::entry::EntryHeader;
 use vsrlog_format::operator::{MembershipChange, OperatorCommand};
 use vsrlog_format::quorum::{Member, MemberRole, Membership};
 use vsrlog_format::types::ReplicaId;
@@ -16,6 +17,11 @@ impl Cluster {
     /// Returns the last membership that has committed, whether or not any replica knows that yet.
     pub fn get_membership(&self) -> &Membership {
         self.protocol.log.epochs.get_last_membership()
+    }
+
+    /// Returns the entries that a quorum of the old voters had acknowledged, and that the last failover has lost.
+    pub fn get_lost_entries(&self) -> &[EntryHeader] {
+        &self.protocol.log.lost_entries
     }
 
     /// Returns the zone of the machine of `replica`, which need not be a member.

@@ -61,7 +61,51 @@ pub(super) struct ClusterMetadata {
     pub(super) config: String,
     pub(super) state_machine: String,
     /// The latest one that a source of a backup had.
+    #[serde(with = "stored_membership")]
     pub(super) membership: Option<Membership>,
+}
+
+/// The fields of a membership that a catalog has. Its encoding has no names, so they cannot change. A restored cluster
+/// has no far region.
+mod stored_membership {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+    use vsrlog_format::membership_encoding::FirstFormatMembership;
+    use vsrlog_format::quorum::{Membership, MembershipRecord};
+    use vsrlog_format::types::ReplicaSet;
+
+    type Fields = (FirstFormatMembership, Option<u8>, ReplicaSet, ReplicaSet);
+
+    pub(super) fn serialize<S: Serializer>(
+        membership: &Option<Membership>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let to_fields = |membership: Membership| -> Fields {
+            let record = MembershipRecord::from(membership.clone());
+            (
+                membership.into(),
+                record.rollback_tolerance,
+                record.tie_breakers,
+                record.previous_tie_breakers,
+            )
+        };
+        membership.clone().map(to_fields).serialize(serializer)
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<Membership>, D::Error> {
+        let to_membership =
+            |(first_format, rollback_tolerance, tie_breakers, previous_tie_breakers): Fields| {
+                let record = Membership::try_from(first_format)?.into();
+                Membership::try_from(MembershipRecord {
+                    rollback_tolerance,
+                    tie_breakers,
+                    previous_tie_breakers,
+                    ..record
+                })
+            };
+        Option::deserialize(deserializer)?.map(to_membership).transpose().map_err(de::Error::custom)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

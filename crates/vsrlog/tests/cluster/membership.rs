@@ -16,6 +16,9 @@ use vsrlog_storage::{FileDisk, format_directory};
 use crate::fatal_errors::{Fault, FaultSwitch, create_faulty_options};
 use crate::fixture::*;
 
+const MAIN_REGION: [ReplicaId; 3] = [ReplicaId(0), ReplicaId(1), ReplicaId(2)];
+const FAR_REGION: [ReplicaId; 3] = [ReplicaId(3), ReplicaId(4), ReplicaId(5)];
+
 /// One client that submits batches of requests, and checks that each executes once and in order.
 struct Load {
     is_stopping: Arc<AtomicBool>,
@@ -70,6 +73,90 @@ async fn add_current_standby(
     let id = cluster.add_standby(zone).await.unwrap();
     operator.wait_until_caught_up(id, |_| {}).await.unwrap();
     id
+}
+
+/// Starts three voters and a far region of three standbys.
+async fn start_regions(max_lag_ops: u64) -> (TestCluster<RequestCounter>, Client) {
+    let mut cluster = create_cluster(3);
+    cluster.get_config_mut().storage.log_retention_mib = 64;
+    cluster.start_stopped_replicas().unwrap();
+    let operator = cluster.connect_operator().await.unwrap();
+    for zone in 3..6 {
+        add_current_standby(&mut cluster, &operator, zone).await;
+    }
+    operator.attach_far_region(&FAR_REGION, max_lag_ops).await.unwrap();
+    (cluster, operator)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_client_continues_after_a_failover_and_the_old_site_rejoins() {
+    let (mut cluster, operator) = start_regions(0).await;
+    let client = cluster.connect_client().await.unwrap();
+    for count in 1..=20 {
+        assert_eq!(get_count(&client.submit(vec![7; 100 << 10]).await.unwrap()), count);
+    }
+    let error = operator.fail_over().await.unwrap_err();
+    assert!(error.to_string().contains("is a primary that serves"), "{error}");
+    MAIN_REGION.into_iter().for_each(|id| cluster.stop_replica(id).unwrap());
+
+    let status = cluster.connect_operator().await.unwrap().fail_over().await.unwrap();
+
+    assert_eq!(Vec::from_iter(status.membership.get_voters().iter()), FAR_REGION);
+    assert!(status.failover_op.is_some());
+    assert_eq!(get_count(&client.read("").await.unwrap()), 20);
+    assert_eq!(get_count(&client.submit("").await.unwrap()), 21);
+    for id in MAIN_REGION {
+        cluster.start_replica(id).unwrap();
+        let error = wait_for_error(&mut cluster, id).await;
+        assert!(matches!(error, ReplicaError::Fatal(FatalError::FailedOver { .. })), "{error}");
+        std::fs::remove_dir_all(cluster.get_data_directory(id)).unwrap();
+        cluster.start_replica(id).unwrap();
+        operator.wait_until_caught_up(id, |_| {}).await.unwrap();
+    }
+    operator.change_voters(&MAIN_REGION, &FAR_REGION, false).await.unwrap();
+    operator.attach_far_region(&FAR_REGION, 100).await.unwrap();
+    assert_eq!(get_count(&client.submit("").await.unwrap()), 22);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn detaching_a_stopped_far_region_resumes_commits() {
+    let (mut cluster, operator) = start_regions(0).await;
+    let client = cluster.connect_client().await.unwrap();
+    client.submit("").await.unwrap();
+    FAR_REGION.into_iter().for_each(|id| cluster.stop_replica(id).unwrap());
+    let call = client.submit("");
+
+    operator.detach_far_region().await.unwrap();
+
+    assert_eq!(get_count(&call.await.unwrap()), 2);
+    let error = operator.fail_over().await.unwrap_err();
+    assert!(error.to_string().contains("no far region is attached"), "{error}");
+}
+
+/// A detachment of which the standbys never learn loses ops without any dependence on timing.
+#[tokio::test(flavor = "multi_thread")]
+async fn consumer_of_an_op_that_a_failover_loses_gets_an_error() {
+    let (mut cluster, operator) = start_regions(0).await;
+    let client = cluster.connect_client().await.unwrap();
+    let mut subscription = client.subscribe(client.submit("kept").await.unwrap().op);
+    let kept_position = subscription.next_record().await.unwrap().position;
+    FAR_REGION.into_iter().for_each(|id| cluster.stop_replica(id).unwrap());
+    operator.detach_far_region().await.unwrap();
+    client.submit("lost").await.unwrap();
+    let lost_position = subscription.next_record().await.unwrap().position;
+    MAIN_REGION.into_iter().for_each(|id| cluster.stop_replica(id).unwrap());
+    FAR_REGION.into_iter().for_each(|id| cluster.start_replica(id).unwrap());
+
+    cluster.connect_operator().await.unwrap().fail_over().await.unwrap();
+
+    client.read("").await.unwrap();
+    while client.submit("new").await.unwrap().op <= lost_position.op {}
+    for mut subscription in [subscription, client.subscribe(lost_position.to_next())] {
+        let result = subscription.next_record().await;
+        assert!(matches!(result, Err(ClientError::RolledBack { .. })), "{result:?}");
+    }
+    let record = client.subscribe(kept_position.to_next()).next_record().await.unwrap();
+    assert_eq!(record.body, "new");
 }
 
 /// Fifteen replacements of three replicas use up the new ids, so the last three reuse some.

@@ -373,6 +373,7 @@ impl Replica {
             started_at: self.get_now(),
             admission: Default::default(),
             flow_control: Default::default(),
+            far_limits: Default::default(),
         });
         self.iter_other_replicas().for_each(|replica| self.send_start_view(replica));
         self.send_prepare(&entries, ReplicaSet::default());

@@ -11,9 +11,10 @@ use vsrlog_format::entry::Body;
 use vsrlog_format::message::{CLIENT, Message, NoFields, Payload, ViewChangeReason};
 use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_format::storage::StoredState;
-use vsrlog_format::types::{ConnectionId, Epoch, Instant, ReplicaId, View};
+use vsrlog_format::types::{ConnectionId, Epoch, Instant, OpNumber, ReplicaId, View};
 
 use crate::replica::action::{Action, FatalError, TraceEvent};
+use crate::replica::context::create_context;
 use crate::replica::{Replica, ReplicaOptions};
 
 /// A replica stops this many suspicion timeouts after it has learned of its removal. Its own log or a
@@ -31,14 +32,22 @@ pub(in crate::replica) struct Epochs {
     removal: Option<(Epoch, Instant)>,
     address: Option<String>,
     pub(in crate::replica) supported_version: u32,
+    /// When this boot first saw a started view in the epoch that the last failover defined.
+    pub(super) failover_view_seen_at: Option<Instant>,
 }
 
 impl Epochs {
     pub(in crate::replica) fn new(options: &ReplicaOptions, stored: &StoredState) -> Self {
         let (address, epoch) = (options.address.clone(), options.membership.get_epoch());
         let supported_version = options.state_machine_version;
-        let mut epochs =
-            Self { is_joining: false, applied: None, removal: None, address, supported_version };
+        let mut epochs = Self {
+            is_joining: false,
+            applied: None,
+            removal: None,
+            address,
+            supported_version,
+            failover_view_seen_at: None,
+        };
         // An empty directory gets epoch 0 from a configuration file, which may list other replicas.
         epochs.is_joining = stored.durable_state.is_empty && epoch == Epoch(0)
             || stored.head.epoch > epoch
@@ -142,7 +151,7 @@ impl Replica {
     }
 
     /// Adopts `membership` if it is new. A replica has been seen in `view` of its epoch.
-    fn learn_membership(&mut self, membership: Membership, view: View) {
+    pub(super) fn learn_membership(&mut self, membership: Membership, view: View) {
         let (epoch, own_epoch) =
             (membership.get_epoch(), self.consensus.get_membership().get_epoch());
         let is_joining = self.epochs.is_joining;
@@ -153,6 +162,14 @@ impl Replica {
         };
         if !is_new {
             return;
+        }
+        let head = self.consensus.get_head();
+        let is_failover = epoch.get_generation() > own_epoch.max(head.epoch).get_generation();
+        if is_failover
+            && head.op > OpNumber(0)
+            && !self.consensus.get_membership().is_promoted_by(&membership, self.id)
+        {
+            return self.actions.push_back(Action::Stop(FatalError::FailedOver { epoch }));
         }
         if !self.epochs.is_member(self.id, &membership) {
             return self.record_removal(epoch);
@@ -165,11 +182,16 @@ impl Replica {
         }
         let previous = self.consensus.enter_epoch(membership);
         self.epochs.is_joining = false;
+        if is_failover {
+            self.epochs.failover_view_seen_at = None;
+            self.peers.discard_heartbeats();
+            self.entry_point.discard_submissions(&create_context!(self), &mut self.actions);
+        }
         self.actions.request_step();
         self.peers.set_membership(self.consensus.get_membership());
         self.trace_event(if is_joining { TraceEvent::Joined } else { TraceEvent::EnteredEpoch });
         let continued_view = self.consensus.get_membership().find_continued_view();
-        let view = view.max(continued_view.unwrap_or_default());
+        let view = view.max(continued_view.unwrap_or(epoch.get_lowest_view()));
         if view > self.consensus.get_view() {
             self.enter_view(view, ViewChangeReason::Unknown);
         } else if is_joining {

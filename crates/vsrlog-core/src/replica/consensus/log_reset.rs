@@ -36,6 +36,8 @@ impl Replica {
         let op = checkpoint.head.op;
         if op <= self.consensus.get_commit() {
             return true;
+        } else if op > self.consensus.get_max_commit() {
+            return false;
         }
         if let Some(target) = self.consensus.find_target_mut()
             && !check_selected_log(target.get_last_op(), op, &mut self.actions)

@@ -3,6 +3,7 @@ pub(super) mod boots;
 pub(super) mod candidate;
 pub(super) mod continuation;
 pub(super) mod epoch;
+pub(super) mod far_region;
 mod log_reset;
 pub(super) mod normal;
 pub(super) mod reconfiguration;

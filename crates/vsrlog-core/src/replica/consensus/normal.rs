@@ -9,6 +9,7 @@ use vsrlog_format::message::{Fence, Prepare, StartView};
 use vsrlog_format::types::{Instant, ReplicaId, ReplicaSet, View};
 
 use crate::replica::Replica;
+use crate::replica::consensus::far_region::FarRegionLimits;
 use crate::replica::consensus::state::target::TargetLog;
 use crate::replica::context::{create_context, create_log_context};
 use crate::replica::ingress::admission::Admission;
@@ -20,6 +21,7 @@ pub(in crate::replica) struct Primary {
     pub(in crate::replica) started_at: Instant,
     pub(in crate::replica) admission: Admission,
     pub(in crate::replica) flow_control: FlowControl,
+    pub(in crate::replica) far_limits: FarRegionLimits,
 }
 
 #[derive(Clone, Debug)]
@@ -121,12 +123,17 @@ impl Replica {
             &self.boots,
         );
         let ops = (0..).map(ReplicaId).zip(self.acknowledgements.ops);
-        let replicated_op = self.consensus.get_membership().find_replicated_value(ops);
+        let replicated_op = self
+            .consensus
+            .get_membership()
+            .find_replicated_value(ops)
+            .min(self.compute_commit_limit());
         // R copies of an entry from an earlier view do not commit it: a log that ends in a view
         // between the two would still outrank them. It commits with `ViewStart`.
         if replicated_op >= view_start_op {
             self.consensus.learn_commit(replicated_op);
         }
+        self.learn_kept_ops();
         self.consensus
             .commit_through(self.consensus.get_known_commit().min(self.consensus.get_matched_op()));
         self.acknowledgements.send_commit(&create_context!(self), &mut self.actions);
@@ -152,7 +159,7 @@ impl Replica {
             ]
         });
         if let Some(op) = committed_ops.flatten().max() {
-            self.consensus.commit_through(op);
+            self.consensus.commit_through(op.min(self.consensus.get_max_commit()));
         }
     }
 
@@ -165,7 +172,10 @@ impl Replica {
     pub(in crate::replica) fn handle_fence(&mut self, sender: ReplicaId, view: View, fence: Fence) {
         if fence.transfer_id != 0 {
             self.repair.handle_transfer_fence(sender, fence);
-        } else if view == self.consensus.get_view() && sender == self.consensus.get_primary() {
+        } else if view == self.consensus.get_view()
+            && (sender == self.consensus.get_primary()
+                || self.consensus.get_membership().is_far_standby(sender))
+        {
             self.record_primary_heard(sender);
             self.repair.record_stream_arrival(fence.op);
         }

@@ -20,6 +20,7 @@ use vsrlog_format::quorum::{
 use vsrlog_format::types::{Epoch, Instant, ReplicaId, ReplicaSet};
 
 use crate::replica::action::TraceEvent;
+use crate::replica::consensus::far_region::check_failover_unchanged;
 use crate::replica::context::create_context;
 use crate::replica::{Phase, Replica};
 
@@ -97,6 +98,7 @@ impl Replica {
         matches!(self.consensus.get_phase(), Phase::Primary(primary) if primary.admission.can_reconfigure(&create_context!(self)))
             && self.consensus.get_recovery_state() == RecoveryState::Verified
             && !self.state.get_disk_space().is_log_full()
+            && !self.is_failover_delayed()
     }
 
     pub(in crate::replica) fn queue_membership(&mut self, next: Membership) {
@@ -118,7 +120,7 @@ impl Replica {
 
     /// The rule for every promotion. A voter only acknowledges and votes, so it needs the log synced, and
     /// not applied.
-    fn find_promotable_replicas(&self) -> ReplicaSet {
+    pub(super) fn find_promotable_replicas(&self) -> ReplicaSet {
         let replicas = self.select_verified(|heartbeat| {
             heartbeat.is_log_synced && heartbeat.has_space && !heartbeat.is_disk_slow
         });
@@ -148,8 +150,11 @@ impl Replica {
             previous_voters,
             first_view: FirstView::Next,
             rollback_tolerance: current.find_rollback_tolerance(),
+            far_region: current.find_far_region(),
+            promoted_epoch: current.find_promoted_epoch(),
         };
         let next = Membership::try_from(record.clone())?;
+        check_failover_unchanged(current, &next)?;
         let promotable = self.find_promotable_replicas();
         for member in next.get_members() {
             let replica = member.id;

@@ -107,6 +107,7 @@ impl Replica {
         match self.find_verification_op() {
             Some((op, event))
                 if is_id_synced
+                    && !self.may_have_forgotten_failover()
                     && self.consensus.get_log().is_complete()
                     && self.consensus.get_log().get_synced_op() >= op
                     && self.consensus.get_matched_op() >= op =>

@@ -11,6 +11,7 @@ use vsrlog_format::rollback_tolerance::{DEFAULT_ROLLBACK_TOLERANCE, MAX_ROLLBACK
 use vsrlog_format::types::Epoch;
 
 use crate::replica::Replica;
+use crate::replica::consensus::far_region::check_failover_unchanged;
 use crate::replica::context::{StepContext, create_context};
 
 impl Replica {
@@ -65,7 +66,10 @@ impl Replica {
         let members = self.consensus.get_membership().get_members().to_vec();
         let next =
             self.check_change(members, self.consensus.get_membership().get_version(), false)?;
-        Ok(MembershipRecord { rollback_tolerance: Some(tolerance), ..next.into() }.try_into()?)
+        let next =
+            MembershipRecord { rollback_tolerance: Some(tolerance), ..next.into() }.try_into()?;
+        check_failover_unchanged(self.consensus.get_membership(), &next)?;
+        Ok(next)
     }
 }
 

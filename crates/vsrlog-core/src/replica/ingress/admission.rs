@@ -201,12 +201,13 @@ pub(in crate::replica) struct Admission {
     peer_validation: PeerValidation,
 }
 
-/// Returns the highest op that the pipeline's limit allows.
+/// Returns the highest op that the pipeline's limit and the far region allow.
 pub(in crate::replica) fn compute_last_allowed_op(
     context: &StepContext,
     state: &StateManager,
 ) -> OpNumber {
-    state.get_apply_feed().get_processed_op(context) + context.config.max_pipeline_ops as u64
+    (state.get_apply_feed().get_processed_op(context) + context.config.max_pipeline_ops as u64)
+        .min(context.get_far_op_limit())
 }
 
 impl Admission {

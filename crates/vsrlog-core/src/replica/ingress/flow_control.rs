@@ -175,11 +175,20 @@ impl FlowControl {
             op < previous_head_op && op <= previous_ops[backup.to_index()]
         };
         let skipped = self.skipped;
-        for backup in context.peers.get_heard().iter() {
-            if skipped.contains(backup) || is_stalled(backup) {
-                let fence = Fence { transfer_id: 0, op: head_op };
-                context.send_to_replica(actions, backup, Payload::ReplicationFence(fence));
-            }
+        let relay = context.find_far_relay();
+        // A fence takes the path of the entries, or it would overtake them.
+        let receivers: ReplicaSet = (context.peers.get_heard().iter())
+            .filter(|&backup| skipped.contains(backup) || is_stalled(backup))
+            .map(|backup| match relay {
+                Some((relay, relayed)) if relayed.contains(backup) && !skipped.contains(backup) => {
+                    relay
+                }
+                _ => backup,
+            })
+            .collect();
+        for backup in receivers.iter() {
+            let fence = Fence { transfer_id: 0, op: head_op };
+            context.send_to_replica(actions, backup, Payload::ReplicationFence(fence));
         }
     }
 }
@@ -234,6 +243,10 @@ impl StepContext<'_> {
         &self,
     ) -> impl Iterator<Item = ReplicaId> + use<> {
         let skipped = self.get_skipped_backups();
-        self.peers.get_heard().iter().filter(move |&backup| !skipped.contains(backup))
+        let (_, relayed) = self.find_far_relay().unwrap_or_default();
+        self.peers
+            .get_heard()
+            .iter()
+            .filter(move |&backup| !skipped.contains(backup) && !relayed.contains(backup))
     }
 }

@@ -100,7 +100,7 @@ impl Health {
     ) -> bool {
         let (now, probe_interval) = (context.get_now(), context.config.get_health_timeout() / 2);
         let commit = context.consensus.get_commit();
-        let has_requests = context.has_pending_requests();
+        let has_requests = context.has_pending_requests() && !context.is_waiting_for_far_region();
         self.commits.record_progress(now, commit.0, has_requests);
 
         let is_executing = applied_op < commit || self.is_executor_probed;

@@ -56,6 +56,7 @@ impl StepContext<'_> {
     pub(in crate::replica) fn find_leased_op(&self) -> Option<OpNumber> {
         (self.peers.iter_recent(self.get_now(), self.config.get_health_timeout()))
             .map(|heartbeat| heartbeat.commit.max(heartbeat.pinned_head.op))
+            .chain(self.find_far_commit())
             .filter(|op| {
                 (self.consensus.get_log().get_trimmed_op()..self.consensus.get_log().get_commit())
                     .contains(op)

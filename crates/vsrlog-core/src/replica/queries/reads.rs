@@ -168,6 +168,7 @@ impl Reads {
             && context.consensus.get_recovery_state() == RecoveryState::Verified
             && context.consensus.find_view_start().is_some()
             && !context.consensus.is_epoch_pending()
+            && !context.is_suspended_by_far_region()
         {
             // An earlier primary, or a backup that counted acknowledgements, may have replied for ops
             // that this primary does not yet know to be committed. None of them is beyond its head.

@@ -305,7 +305,7 @@ impl StateManager {
             })
             .map(|heartbeat| heartbeat.checkpoint)
             .filter(|checkpoint| {
-                checkpoint.head.op >= required_op
+                (required_op..=context.consensus.get_max_commit()).contains(&checkpoint.head.op)
                     && checkpoint != context.consensus.get_log().get_checkpoint()
             })
             .collect();

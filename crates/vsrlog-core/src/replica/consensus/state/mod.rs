@@ -62,7 +62,10 @@ pub(in crate::replica) struct ConsensusState {
     recovery_state: RecoveryState,
     log: Log,
     /// The highest op that any replica has reported as committed. The log may not hold it yet.
+    /// At a far standby, it is only the highest one that a failover keeps.
     known_commit: OpNumber,
+    /// At a far standby: the highest op that a replica of this epoch has reported as committed.
+    reported_commit: OpNumber,
 }
 
 /// Transitions.
@@ -81,6 +84,7 @@ impl ConsensusState {
             phase: Phase::Observer,
             recovery_state,
             known_commit: stored.commit,
+            reported_commit: OpNumber(0),
             log: Log::new(stored, membership.get_epoch(), config),
             membership,
         }
@@ -88,6 +92,7 @@ impl ConsensusState {
 
     /// Adopts `membership`, which the next write of the durable state saves, and returns the previous one.
     pub(super) fn enter_epoch(&mut self, membership: Membership) -> Membership {
+        self.reported_commit = OpNumber(0);
         self.log.stage_membership(membership.clone());
         std::mem::replace(&mut self.membership, membership)
     }
@@ -166,7 +171,16 @@ impl ConsensusState {
 
     /// Records a commit number from a replica whose view is at most the current one.
     pub(in crate::replica) fn learn_commit(&mut self, commit: OpNumber) {
-        self.known_commit = self.known_commit.max(commit);
+        if self.membership.is_far_standby(self.id) {
+            self.reported_commit = self.reported_commit.max(commit);
+        } else {
+            self.known_commit = self.known_commit.max(commit);
+        }
+    }
+
+    /// Records that a failover keeps the committed entries up to `op`.
+    pub(in crate::replica) fn learn_kept_op(&mut self, op: OpNumber) {
+        self.known_commit = self.known_commit.max(op.min(self.reported_commit));
     }
 
     /// Commits the local entries up to `op`, which the caller knows to be the committed ones.
@@ -218,6 +232,11 @@ impl ConsensusState {
 
     pub(in crate::replica) fn get_known_commit(&self) -> OpNumber {
         self.known_commit
+    }
+
+    /// Returns the highest op that this replica may commit. A far standby commits only what a failover keeps.
+    pub(in crate::replica) fn get_max_commit(&self) -> OpNumber {
+        if self.membership.is_far_standby(self.id) { self.known_commit } else { OpNumber(u64::MAX) }
     }
 
     pub(in crate::replica) fn get_role(&self) -> Role {
@@ -303,10 +322,12 @@ impl ConsensusState {
 
     /// Returns the op up to which this replica counts as a copy of its view's log.
     ///
-    /// Only a verified voter counts, only for what it has synced, and only in its current view:
+    /// Only a verified voter or far standby counts, only for what it has synced, and only in its current view:
     /// entering a view is a promise to acknowledge nothing more in earlier ones.
     pub(in crate::replica) fn get_acknowledged_op(&self) -> OpNumber {
-        if self.recovery_state != RecoveryState::Verified || !self.membership.has_weight(self.id) {
+        let is_counted =
+            self.membership.has_weight(self.id) || self.membership.is_far_standby(self.id);
+        if self.recovery_state != RecoveryState::Verified || !is_counted {
             return OpNumber(0);
         }
         self.log.get_durable_op().min(self.get_matched_op())
