@@ -24,7 +24,7 @@ use super::node_disk::NodeDisk;
 use super::node_peers::NodePeers;
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
-use super::record_file::remove_obsolete_files;
+use super::record_file::{RecordIndex, remove_obsolete_files};
 use super::start::StartContext;
 use super::task_group::{TaskGroup, TaskToken};
 use super::{Replica, ReplicaError, ReplicaOptions, directory};
@@ -52,6 +52,7 @@ pub struct Node {
     id: NodeId,
     config: Config,
     peers: NodePeers,
+    record_index: RecordIndex,
     threads: Arc<NodeThreads>,
     /// Absent once the node stops.
     state: Arc<Mutex<Option<RunningNode>>>,
@@ -149,6 +150,7 @@ impl Node {
             id,
             config: config.clone(),
             peers,
+            record_index: RecordIndex::list_directory(&config.storage.runtime_directory),
             threads,
             state,
             transport_counters,
@@ -179,6 +181,9 @@ impl Node {
         let is_on_own_disk = options.disk.is_none()
             && context.get_replica_config().data_directory.starts_with(node_directory);
         context.node_disk = is_on_own_disk.then_some(node_disk);
+        let runtime_directory = &group_config.storage.runtime_directory;
+        context.record_index =
+            Some(&self.record_index).filter(|index| index.directory == *runtime_directory);
         let disk = directory::lock_existing_directory(&context, &options)?;
         // Messages would hold the credit of shared connections while the directory opens, so the attachment is last.
         context.start_replica(disk, None, &options, state_machine, |context| {
@@ -263,10 +268,14 @@ impl Node {
             context.state_machine_name,
             sink,
         )?;
-        node.replicas.retain(|replica| replica.strong_count() > 0);
-        node.replicas.push(Arc::downgrade(&context.lifecycle));
         let mut groups = node.groups.lock().unwrap_or_else(PoisonError::into_inner);
-        groups.retain(|_, protocol| protocol.strong_count() > 0);
+        // A scan at each start would take quadratic time.
+        if node.replicas.len() == node.replicas.capacity() {
+            node.replicas.retain(|replica| replica.strong_count() > 0);
+            node.replicas.reserve(node.replicas.len());
+            groups.retain(|_, protocol| protocol.strong_count() > 0);
+        }
+        node.replicas.push(Arc::downgrade(&context.lifecycle));
         groups.insert(group_id, Arc::downgrade(&protocol));
         Ok(Attachment {
             threads: Arc::clone(&self.threads),

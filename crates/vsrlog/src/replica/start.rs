@@ -18,7 +18,7 @@ use super::lifecycle::Lifecycle;
 use super::memory_plan::{MemoryPlan, find_memory_limit};
 use super::network::Attachment;
 use super::node_disk::NodeDisk;
-use super::record_file::{RecordFile, find_record_with_added_voters};
+use super::record_file::{RecordFile, RecordIndex, find_record_with_added_voters};
 use super::workers;
 use super::{Replica, ReplicaError, ReplicaOptions, directory, monitor, validator_id};
 use crate::Membership;
@@ -34,6 +34,8 @@ pub(super) struct StartContext<'a> {
     pub(super) tenancy: Tenancy,
     /// That of the node, if the data directory is within the node's.
     pub(super) node_disk: Option<NodeDisk>,
+    /// The node's index of `storage.runtime_directory`.
+    pub(super) record_index: Option<&'a RecordIndex>,
     pub(super) boot_secret: BootSecret,
     pub(super) state_machine_name: StateMachineName,
     /// That of `config`, within the memory limit, and with the properties of the state machine.
@@ -147,6 +149,7 @@ impl<'a> StartContext<'a> {
             replica,
             tenancy,
             node_disk: None,
+            record_index: None,
             boot_secret: BootSecret(crate::random::generate_unique_number().to_le_bytes()),
             state_machine_name: name,
             protocol_config,
@@ -201,8 +204,13 @@ impl<'a> StartContext<'a> {
         );
         monitor::log_ignored_tolerance(replica, &membership, config.protocol.rollback_tolerance);
         let record_file = RecordFile::open_configured(config, replica, self.tenancy);
+        let index = match self.record_index {
+            Some(index) => index,
+            None => &RecordIndex::list_directory(&config.storage.runtime_directory),
+        };
+        record_file.iter().for_each(|file| index.insert_file(file));
         let restart_record =
-            find_record_with_added_voters(config, replica, &membership, options.trust_disk)
+            find_record_with_added_voters(index, config, replica, &membership, options.trust_disk)
                 .or_else(|| record_file.as_ref()?.load_record());
         let core_options = vsrlog_core::ReplicaOptions {
             id: replica,

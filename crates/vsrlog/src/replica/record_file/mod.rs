@@ -6,13 +6,15 @@
 //! and then switches the index, so a process that is killed at any instruction leaves a whole record.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{self, DirEntry, File, TryLockError};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{Ordering, compiler_fence, fence};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use memmap2::{Advice, MmapMut};
@@ -69,6 +71,37 @@ impl Content {
 pub(super) struct RecordFile {
     /// It keeps the file open, and therefore locked, without a descriptor.
     mapping: MmapMut,
+    name: String,
+}
+
+/// The names of the record files in a runtime directory. A node lists the directory once, and adds the files that it opens.
+pub(super) struct RecordIndex {
+    pub(super) directory: PathBuf,
+    names: Mutex<BTreeSet<String>>,
+}
+
+impl RecordIndex {
+    /// The index of a `directory` that cannot be listed is empty.
+    pub(super) fn list_directory(directory: &Path) -> Self {
+        let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+        let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
+        let names = names.filter(|name| name.starts_with(FILE_NAME_PREFIX));
+        Self { directory: directory.to_owned(), names: Mutex::new(names.collect()) }
+    }
+
+    pub(super) fn insert_file(&self, file: &RecordFile) {
+        self.lock_names().insert(file.name.clone());
+    }
+
+    fn list_paths(&self, owner: &str) -> Vec<PathBuf> {
+        let (names, prefix) = (self.lock_names(), format_name_prefix(owner));
+        let names = names.range(prefix.clone()..).take_while(|name| name.starts_with(&prefix));
+        names.map(|name| self.directory.join(name)).collect()
+    }
+
+    fn lock_names(&self) -> MutexGuard<'_, BTreeSet<String>> {
+        self.names.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl RecordFile {
@@ -109,7 +142,7 @@ impl RecordFile {
             (data_directory.as_os_str().as_bytes(), compute_binding(&data_directory)?);
         check_tmpfs(directory)?;
         let name = format!("{}{binding:016x}", format_name_prefix(owner));
-        let file = open_private_file(&directory.join(name), OFlags::CREATE)?;
+        let file = open_private_file(&directory.join(&name), OFlags::CREATE)?;
         wait_for_lock(&file)?;
         // A page that tmpfs could not allocate later would raise SIGBUS.
         rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, size_of::<Content>() as u64)?;
@@ -119,7 +152,7 @@ impl RecordFile {
         let mapping = unsafe { MmapMut::map_mut(&file) }?;
         // A child process would keep the lock.
         mapping.advise(Advice::DontFork)?;
-        let mut record_file = Self { mapping };
+        let mut record_file = Self { mapping, name };
         let content = record_file.get_content_mut();
         if content.binding != binding {
             content.zero();
@@ -167,23 +200,20 @@ fn format_name_prefix(owner: &str) -> String {
 ///
 /// If the operator `trusts_disk`, such records are removed instead, so that they do not stop the next start either.
 pub(super) fn find_record_with_added_voters(
+    index: &RecordIndex,
     config: &Config,
     replica: ReplicaId,
     membership: &Membership,
     trusts_disk: bool,
 ) -> Option<RestartRecord> {
-    let prefix = format_name_prefix(&format_owner(config, replica));
-    let entries = fs::read_dir(&config.storage.runtime_directory).ok()?.flatten();
-    let mut entries =
-        entries.filter(|entry| entry.file_name().as_bytes().starts_with(prefix.as_bytes()));
-    entries.find_map(|entry| {
-        let file = open_private_file(&entry.path(), OFlags::empty()).ok()?;
+    index.list_paths(&format_owner(config, replica)).into_iter().find_map(|path| {
+        let file = open_private_file(&path, OFlags::empty()).ok()?;
         let mut content = Content::new_zeroed();
         file.read_exact_at(content.as_mut_bytes(), 0).ok()?;
         let record = content.find_record()?;
         let has_added_voters = record.get_added_voters(membership) != ReplicaSet::default();
         if has_added_voters && trusts_disk && file.try_lock().is_ok() {
-            let _ = fs::remove_file(entry.path());
+            let _ = fs::remove_file(path);
         }
         (has_added_voters && !trusts_disk).then_some(record)
     })
@@ -269,7 +299,7 @@ pub(super) fn remove_obsolete_files(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn remove_obsolete_paths(paths: Vec<std::path::PathBuf>) {
+fn remove_obsolete_paths(paths: Vec<PathBuf>) {
     for path in paths {
         // The lock comes last, so that it never keeps a starting replica from its file.
         if let Ok(file) = open_private_file(&path, OFlags::empty())

@@ -1,6 +1,5 @@
 use std::fs::Permissions;
 use std::os::unix::fs::{PermissionsExt, symlink};
-use std::path::PathBuf;
 use std::time::SystemTime;
 
 use tempfile::{TempDir, tempdir, tempdir_in};
@@ -186,4 +185,18 @@ fn file_in_use_and_directory_outside_tmpfs_are_refused() {
 
     let error = RecordFile::open(Path::new("/proc"), "owner", fixture.data.path()).err().unwrap();
     assert_eq!(error.to_string(), "its file system is not tmpfs");
+}
+
+#[test]
+fn index_has_the_listed_and_the_inserted_files_of_an_owner() {
+    let (runtime, data) = (tempdir_in("/dev/shm").unwrap(), [(); 2].map(|()| tempdir().unwrap()));
+    let open_file =
+        |owner, index: usize| RecordFile::open(runtime.path(), owner, data[index].path()).unwrap();
+    let [listed_file, _, _] = ["owner-1", "owner-10", "owner-0"].map(|owner| open_file(owner, 0));
+    let index = RecordIndex::list_directory(runtime.path());
+    let inserted_file = open_file("owner-1", 1);
+    index.insert_file(&inserted_file);
+    let mut expected = [listed_file, inserted_file].map(|file| runtime.path().join(file.name));
+    expected.sort();
+    assert_eq!(index.list_paths("owner-1"), expected);
 }
