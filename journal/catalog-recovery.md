@@ -21,6 +21,21 @@ again. The catalog also had no backup, never grew, and refused two zones, so a d
 
 A catalog that grew from one replica has the limit of any former sole voter: if its first node returns with a disk from before the growth, and is cut off from the others for 2 s, it serves an old catalog to itself. No deletion follows from that.
 
+## Deletions and creations that a rebuild must not undo
+
+A node forgot a deleted group once it had confirmed its own tombstone, so a member that was down, or already ran with the new catalog, had the only record, and that said "active".
+A rebuild also opened every forming group, although a member might have no initial directory, and the first view needs all of them (`groups-7`).
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who remembers a deletion? | Every node saves the record, until the catalog drops it after the last confirmation. The replicas of the nodes that are down bound the number of such records. | Only the members: a group of one replica may have none that runs. A permanent list of ids has no bound, and after a rollback of the catalog it would delete a group that is in use again. |
+| When does `delete_group` return? | When the record is gone, or a heartbeat says that a node has saved its generation. | At the commit: a script that restarts a node directly afterwards can end the old catalog's quorum before the next poll. |
+| Was a forming group opened? | A node saves that its replica is ready before it confirms that. Without such a record, no catalog can have opened the group, and the rebuild abandons it. With one, the first view has started. | Reading the directories: a client may write after the inventory. |
+| What about a former member's record? | A node sends it only while it has the directory. | |
+
+Fencing the old catalog was not built. A node stops its replica of that catalog when it restarts, but the old majority is then still intact. A node that has saved a change of the old catalog has not restarted yet, so its inventory comes later and has that change.
+The price is one more write of `groups.json` in a creation, and two on every node for a deletion.
+
 ## The time of a creation
 
 These are single runs of a development build on a saturated machine, with six creations in turn on three nodes.
@@ -46,7 +61,7 @@ The first primary is now the preferred one, which also saves a handover. Shorten
 
 | Run | Result |
 |---|---|
-| Planted bugs (`planted-bugs/catalog-*`) | 18 of 18 are caught. A former one, which moved a group to a node with an unconfirmed tombstone, is harmless now that the epoch decides, and was deleted. |
+| Planted bugs (`planted-bugs/catalog-*`) | 18 of 18 are caught. A move to a node with an unconfirmed tombstone is harmless to the simulation now that the epoch decides, so `move_to_a_node_with_an_unconfirmed_tombstone_is_refused` checks that guard. |
 | The reproduction `groups-4` for 120 s: five nodes, six groups of one to three replicas, and 66 kills during about 110 moves | All 1,761 confirmed records were present once and in order, and no move or directory was left over. |
 | The same for 150 s with another seed, the shared journal and result digests: 131 kills | Likewise, with 1,932 records. |
 | 2,000 seeds of random faults with groups of three, and 2,000 with one, two, three and five replicas | All passed, with 37,131 moves and 11,266 cancelled moves. |

@@ -409,10 +409,7 @@ impl Catalog {
     ) -> Result<(), CatalogError> {
         self.group_ids.remove(&self.groups[&group_id].route.name);
         self.update_group(group_id, |group, generation| {
-            let nodes: Vec<_> = group.iter_members().map(|member| member.node).collect();
-            group.tombstones.extend(nodes.into_iter().map(|node| (node, generation)));
-            group.route.members.clear();
-            (group.state, group.epoch) = (GroupState::Deleted, epoch);
+            group.mark_deleted(epoch, generation);
             Ok(())
         })
     }

@@ -22,6 +22,10 @@ pub enum CatalogError {
     #[error("the group {0:?} is still being created")]
     IncompleteGroup(String),
     #[error(
+        "the catalog has deleted the group {0:?}, but no node has saved that yet; the logs of the nodes have the cause"
+    )]
+    UnsavedDeletion(String),
+    #[error(
         "the group {name:?} already exists, with {} replicas of the state machine {:?}",
         existing.replica_count, existing.state_machine
     )]

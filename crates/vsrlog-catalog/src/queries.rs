@@ -1,6 +1,6 @@
 //! What clients and nodes read from the catalog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -35,6 +35,8 @@ pub enum Query {
     FindGroup(ClusterId),
     /// [`Answer::Groups`] with the next ones by name after `after_name` whose names start with `prefix`.
     ListGroups { prefix: String, after_name: String },
+    /// [`Answer::Groups`] with the deleted ones of this name whose records no node has reported as saved.
+    ListUnsavedDeletions(String),
     /// [`Answer::Nodes`].
     ListNodes,
     /// [`Answer::Assignments`] of `node` that have changed after `generation`.
@@ -66,11 +68,14 @@ pub enum GroupLookup {
     Placed(Box<GroupRecord>),
 }
 
-/// The records of the catalog's own group and of those that involve one node, in the order of their generations.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The records of the catalog's own group, of deleted groups, and of those that involve one node, in the order of their
+/// generations.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignments {
     /// The records that have changed after the generation in the query.
     pub groups: Vec<GroupRecord>,
+    /// The ids of all records of deleted groups, if any record has changed.
+    pub deleted_ids: Option<BTreeSet<ClusterId>>,
     /// The generation for the next query.
     pub generation: u64,
     /// Whether `groups` has all of those records.
@@ -146,6 +151,7 @@ impl Catalog {
             Query::ListGroups { prefix, after_name } => {
                 Answer::Groups(self.list_groups(&prefix, after_name, |_| true))
             }
+            Query::ListUnsavedDeletions(name) => Answer::Groups(self.list_unsaved_deletions(&name)),
             Query::FindPermittedName { name, permitted_prefixes } => {
                 match has_any_prefix(&name, &permitted_prefixes) {
                     true => Answer::Lookup(self.look_up_name(name)),
@@ -176,6 +182,17 @@ impl Catalog {
             .take_while(|(name, _)| name.starts_with(prefix))
             .filter(|(name, _)| predicate(name));
         entries.map(|(_, group_id)| self.groups[group_id].clone()).take(MAX_PAGE_SIZE).collect()
+    }
+
+    fn list_unsaved_deletions(&self, name: &str) -> Vec<GroupRecord> {
+        let reports = self.nodes.values().filter_map(|node| node.report.as_ref());
+        let saved_generation = reports.map(|report| report.saved_generation).max().unwrap_or(0);
+        let groups = self.groups.values().filter(|group| {
+            group.is_deleted()
+                && group.route.name == name
+                && group.route.generation > saved_generation
+        });
+        groups.cloned().collect()
     }
 
     fn look_up_name(&self, name: String) -> Result<GroupLookup, CatalogError> {
@@ -247,20 +264,24 @@ impl Catalog {
 
     fn list_assignments(&self, node: NodeId, generation: u64) -> Assignments {
         if !self.awaited_nodes.is_empty() {
-            let (groups, awaits_records) = (Vec::new(), self.awaited_nodes.contains(&node));
-            return Assignments { groups, generation: 0, is_complete: false, awaits_records };
+            let awaits_records = self.awaited_nodes.contains(&node);
+            return Assignments { awaits_records, ..Assignments::default() };
         }
-        let mut groups = Vec::new();
-        if generation < self.generation {
+        let (mut groups, mut deleted_ids) = (Vec::new(), None);
+        // A catalog without records may be about to be rebuilt.
+        if generation < self.generation && !self.groups.is_empty() {
+            let deleted_groups = self.groups.values().filter(|group| group.is_deleted());
+            deleted_ids = Some(deleted_groups.map(|group| group.route.group_id).collect());
             groups.extend(self.groups.values().filter(|group| {
                 group.route.generation > generation
-                    && (group.involves_node(node) || group.is_catalog())
+                    && (group.involves_node(node) || group.is_catalog() || group.is_deleted())
             }));
         }
         groups.sort_by_key(|group| group.route.generation);
         let next_generation = groups.get(MAX_PAGE_SIZE).map(|group| group.route.generation);
         Assignments {
             groups: groups.into_iter().take(MAX_PAGE_SIZE).cloned().collect(),
+            deleted_ids,
             generation: next_generation.map_or(self.generation, |generation| generation - 1),
             is_complete: next_generation.is_none(),
             awaits_records: false,

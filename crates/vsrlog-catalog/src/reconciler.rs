@@ -119,6 +119,12 @@ pub struct Reconciler {
     unconfirmed_ids: BTreeSet<ClusterId>,
     /// The forming groups for which this boot has returned [`Action::Format`].
     formatted_ids: BTreeSet<ClusterId>,
+    /// The forming groups whose replica on this node has been ready. A rebuild abandons a group without such a node.
+    started_ids: BTreeSet<ClusterId>,
+    /// The groups whose records have changed since [`Self::mark_saved`].
+    unsaved_ids: BTreeSet<ClusterId>,
+    /// The value of `generation` when `unsaved_ids` was last empty.
+    saved_generation: u64,
     is_synchronized: bool,
 }
 
@@ -127,9 +133,17 @@ impl Reconciler {
     pub fn new(node: NodeId, boot_id: BootId, saved_groups: Vec<GroupRecord>) -> Self {
         let groups: BTreeMap<_, _> =
             saved_groups.into_iter().map(|group| (group.route.group_id, group)).collect();
+        let is_started = |group: &&GroupRecord| matches!(&group.state, GroupState::Forming { ready_nodes, .. } if ready_nodes.contains(&node));
         Self {
             node,
             boot_id,
+            started_ids: groups
+                .values()
+                .filter(is_started)
+                .map(|group| group.route.group_id)
+                .collect(),
+            unsaved_ids: BTreeSet::new(),
+            saved_generation: 0,
             unconfirmed_ids: groups.keys().copied().collect(),
             groups,
             generation: 0,
@@ -141,6 +155,35 @@ impl Reconciler {
     /// Returns the records.
     pub fn get_groups(&self) -> &BTreeMap<ClusterId, GroupRecord> {
         &self.groups
+    }
+
+    /// Returns all records if any has changed. Save them, and then call [`Self::mark_saved`] before any other method.
+    pub fn list_records_to_save(&self) -> Option<Vec<GroupRecord>> {
+        (!self.unsaved_ids.is_empty()).then(|| self.list_records())
+    }
+
+    /// Records that the result of [`Self::list_records_to_save`] is durable.
+    pub fn mark_saved(&mut self) {
+        self.unsaved_ids.clear();
+        self.saved_generation = self.generation;
+    }
+
+    /// Returns the value for [`NodeReport::saved_generation`](crate::NodeReport::saved_generation).
+    pub fn get_saved_generation(&self) -> u64 {
+        self.saved_generation
+    }
+
+    /// Returns the records, with this node among the ready ones of each group in `started_ids`.
+    fn list_records(&self) -> Vec<GroupRecord> {
+        let mut groups = Vec::from_iter(self.groups.values().cloned());
+        for group in &mut groups {
+            if let GroupState::Forming { ready_nodes, .. } = &mut group.state
+                && self.started_ids.contains(&group.route.group_id)
+            {
+                ready_nodes.insert(self.node);
+            }
+        }
+        groups
     }
 
     /// Returns whether this boot has once read all of its records from the catalog.
@@ -160,8 +203,15 @@ impl Reconciler {
     }
 
     /// Returns the requests to submit, in order, if [`Assignments::awaits_records`] is set.
-    pub fn create_restore_requests(&self) -> Vec<Request> {
-        let (node, groups) = (self.node, Vec::from_iter(self.groups.values().cloned()));
+    pub fn create_restore_requests(
+        &self,
+        has_directory: impl Fn(ClusterId) -> bool,
+    ) -> Vec<Request> {
+        let (node, mut groups) = (self.node, self.list_records());
+        // After this node has confirmed its tombstone, the catalog may have deleted and forgotten the group.
+        groups.retain(|group| {
+            group.has_member(node) || group.is_deleted() || has_directory(group.route.group_id)
+        });
         let chunks = groups.chunks(MAX_RESTORED_COUNT).chain([&[][..]]);
         let create_request = |groups: &[GroupRecord]| Request::RestoreRecords {
             node,
@@ -186,9 +236,22 @@ impl Reconciler {
             }
             if !group.is_forming() {
                 self.formatted_ids.remove(&group_id);
+                self.started_ids.remove(&group_id);
             }
             self.unconfirmed_ids.remove(&group_id);
+            self.unsaved_ids.insert(group_id);
             self.groups.insert(group_id, group);
+        }
+        if let Some(deleted_ids) = assignments.deleted_ids {
+            let obsolete_groups = self.groups.extract_if(.., |group_id, group| {
+                group.is_deleted()
+                    && !deleted_ids.contains(group_id)
+                    && !group.involves_node(self.node)
+            });
+            self.unsaved_ids.extend(obsolete_groups.map(|(group_id, _)| group_id));
+        }
+        if self.unsaved_ids.is_empty() {
+            self.mark_saved();
         }
         // A catalog without a record of itself is not initialized yet.
         let is_initialized = || {
@@ -210,7 +273,7 @@ impl Reconciler {
             && group.tombstones.get(&node) == Some(&generation)
         {
             group.tombstones.remove(&node);
-            if !group.is_catalog() {
+            if !group.is_catalog() && !group.is_deleted() {
                 self.groups.remove(&group_id);
             }
         }
@@ -234,6 +297,8 @@ impl Reconciler {
         if let Some(&generation) = group.tombstones.get(&node) {
             return match local {
                 _ if self.unconfirmed_ids.contains(&group_id) => None,
+                // The saved record may still have this node as a member.
+                LocalState::Absent if self.unsaved_ids.contains(&group_id) => None,
                 LocalState::Absent => {
                     Some(Action::Report(Request::ConfirmDeletion { group_id, node, generation }))
                 }
@@ -271,7 +336,12 @@ impl Reconciler {
                 Some(Action::Start)
             }
             (GroupState::Forming { ready_nodes, .. }, _) => {
-                let is_due = is_ready && !ready_nodes.contains(&node);
+                if is_ready && self.started_ids.insert(group_id) {
+                    self.unsaved_ids.insert(group_id);
+                }
+                let is_due = is_ready
+                    && !ready_nodes.contains(&node)
+                    && !self.unsaved_ids.contains(&group_id);
                 is_due.then_some(Action::Report(Request::ConfirmFormation { group_id, node }))
             }
             (_, LocalState::Backup { .. }) => None,

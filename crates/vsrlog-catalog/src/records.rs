@@ -51,6 +51,8 @@ pub struct NodeReport {
     pub primary_count: usize,
     /// The number of its replicas that are not ready.
     pub unready_count: usize,
+    /// The catalog's generation up to which it has saved its records.
+    pub saved_generation: u64,
     /// The recent loads of its replicas.
     pub load: LoadReport,
 }
@@ -120,7 +122,8 @@ pub enum GroupState {
     Active,
     /// It runs, and changes its members.
     Moving(Move),
-    /// It has no members, and its record stays until each tombstone is confirmed.
+    /// It has no members, and its record stays until each tombstone is confirmed. Every node keeps a copy until then,
+    /// which supersedes the records of the unconfirmed nodes in a rebuild.
     Deleted,
 }
 
@@ -165,6 +168,14 @@ impl GroupRecord {
     /// reaches its generations again, so the group's own epoch decides first.
     pub fn is_later_than(&self, other: &Self) -> bool {
         (self.epoch, self.route.generation) > (other.epoch, other.route.generation)
+    }
+
+    /// Replaces each member with a tombstone of `generation`.
+    pub(crate) fn mark_deleted(&mut self, epoch: Option<Epoch>, generation: u64) {
+        let nodes: Vec<_> = self.iter_members().map(|member| member.node).collect();
+        self.tombstones.extend(nodes.into_iter().map(|node| (node, generation)));
+        self.route.members.clear();
+        (self.state, self.epoch) = (GroupState::Deleted, epoch);
     }
 
     /// Returns the move that is in progress.
@@ -219,6 +230,11 @@ impl GroupRecord {
     /// Returns whether its state is [`GroupState::Forming`].
     pub fn is_forming(&self) -> bool {
         matches!(self.state, GroupState::Forming { .. })
+    }
+
+    /// Returns whether its state is [`GroupState::Deleted`].
+    pub fn is_deleted(&self) -> bool {
+        self.state == GroupState::Deleted
     }
 
     /// Returns whether the group has been formed, and is not deleted.

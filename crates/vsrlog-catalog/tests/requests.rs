@@ -7,7 +7,7 @@ use vsrlog_catalog::{
     NodeReport, Query, Reconciler, Request, SILENCE_TIMEOUT, select_catalog_nodes,
 };
 use vsrlog_format::route::{GroupRoute, NodeId};
-use vsrlog_format::types::{BootId, ClientRole, ReplicaId};
+use vsrlog_format::types::{BootId, ClientRole, Epoch, ReplicaId};
 
 struct Fixture {
     catalog: Catalog,
@@ -204,4 +204,30 @@ fn move_for_balance_yields_to_the_replacement_of_another_member() {
             requests.iter().any(|request| matches!(request, Request::CancelMove { .. }));
         assert_eq!(is_cancelled, expected, "node {node}: {requests:?}");
     }
+}
+
+#[test]
+fn move_to_a_node_with_an_unconfirmed_tombstone_is_refused() {
+    let mut fixture = Fixture::new();
+    fixture.create_active_group("orders");
+    fixture.report_node(3, |_| {});
+    let find_group = |fixture: &Fixture| match fixture.look_up_name("orders") {
+        Ok(GroupLookup::Placed(group)) => group,
+        result => panic!("unexpected {result:?}"),
+    };
+    let start_move = |fixture: &mut Fixture, source, replica, target| {
+        let GroupRoute { group_id, generation, .. } = find_group(fixture).route;
+        let (sources, targets) = (vec![NodeId(source)], vec![(ReplicaId(replica), NodeId(target))]);
+        fixture.submit_request(Request::StartMove { group_id, generation, sources, targets })
+    };
+    start_move(&mut fixture, 1, 3, 3).unwrap();
+    let group = find_group(&fixture);
+    let (group_id, move_id) = (group.route.group_id, group.find_move().unwrap().id);
+    let request = Request::FinishMove { group_id, move_id, is_moved: true, epoch: Epoch(3) };
+    fixture.submit_request(request).unwrap();
+    assert_eq!(start_move(&mut fixture, 2, 4, 1), Err(CatalogError::Outdated));
+
+    let (node, generation) = (NodeId(1), find_group(&fixture).tombstones[&NodeId(1)]);
+    fixture.submit_request(Request::ConfirmDeletion { group_id, node, generation }).unwrap();
+    assert_eq!(start_move(&mut fixture, 2, 4, 1), Ok(()));
 }

@@ -1,12 +1,13 @@
 //! The arguments that several commands share.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use vsrlog::node::GroupRoute;
+use vsrlog::node::{GroupRoute, NodeId, read_saved_records};
 use vsrlog::{
     CONFIG_FILE_NAME, Client, ClientError, ClientOptions, Config, ConfigError, Connector,
     DeploymentClient,
@@ -80,7 +81,7 @@ pub(crate) struct GroupArguments {
     /// The group, if the configuration is that of a deployment.
     #[arg(id = "group", long = "group", short = 'g', value_name = "NAME", env = "VSRLOG_GROUP")]
     name: Option<String>,
-    /// The configuration of the deployment, and the first route that its catalog has returned.
+    /// The configuration of the deployment, and the first route that was found.
     #[arg(skip)]
     selection: OnceLock<Box<(Config, GroupRoute)>>,
 }
@@ -102,6 +103,32 @@ impl GroupArguments {
         let route = run_async(async { Ok(client.find_route(name).await?) })?;
         let (config, route) = self.selection.get_or_init(|| Box::new((config, route))).as_ref();
         Ok(config.to_group_config(route)?)
+    }
+
+    /// Makes [`Self::select_group`] use the route that `node` has saved, or else the latest one of any node on this
+    /// machine. If there is no such route, it still asks the catalog.
+    pub(crate) fn select_saved_route(&self, config: &Config, node: Option<NodeId>) {
+        let Some(name) = self.name.as_ref().filter(|_| self.selection.get().is_none()) else {
+            return;
+        };
+        let mut groups = Vec::new();
+        for (id, _) in
+            config.iter_node_locations().filter(|&(id, _)| node.is_none_or(|node| node == id))
+        {
+            // The directory may be on another machine, and the catalog replaces a damaged file.
+            let records = read_saved_records(&config.nodes[id.to_index()].data_directory);
+            let records = records.into_iter().flatten();
+            groups
+                .extend(records.filter(|group| group.route.name == *name && group.has_member(id)));
+        }
+        let ids = BTreeSet::from_iter(groups.iter().map(|group| group.route.group_id));
+        // With several groups of that name, only the catalog knows the current one.
+        if ids.len() == 1
+            && let Some(group) =
+                groups.iter().max_by_key(|group| (group.epoch, group.route.generation))
+        {
+            self.selection.get_or_init(|| Box::new((config.clone(), group.to_complete_route())));
+        }
     }
 
     /// Returns a connector for a result of [`Self::select_group`]. Its clients ask the catalog again if the group moves.

@@ -206,6 +206,12 @@ pub(crate) fn explain_lost_segment(error: BackupError) -> anyhow::Error {
     }
 }
 
+impl CreateArguments {
+    pub(crate) fn find_path(&self) -> anyhow::Result<PathBuf> {
+        self.source.select_path(self.offline)
+    }
+}
+
 /// Progress is shown only on a terminal, so that a scheduled backup prints only its result and warnings.
 pub(crate) fn install_progress_logger() {
     let level = if std::io::stderr().is_terminal() { "info" } else { "warn" };
@@ -217,7 +223,8 @@ fn run_create<S: StateMachine>(
     create_state_machine: impl FnOnce() -> anyhow::Result<S>,
 ) -> anyhow::Result<String> {
     install_progress_logger();
-    let (config, data_directory) = (arguments.source.load_config()?, arguments.source.find_path()?);
+    let (config, data_directory) =
+        (arguments.source.load_config(arguments.offline)?, arguments.find_path()?);
     let mut options = BackupOptions::default().with_state_machine::<S>();
     (options.rate_mib_s, options.repairs) = (arguments.rate_mib_s, arguments.repair);
     options.skipped_ops.clone_from(&arguments.skip_ops);

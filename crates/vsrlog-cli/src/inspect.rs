@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use serde_json::json;
+use vsrlog::node::NodeId;
 use vsrlog::storage::StorageError;
 use vsrlog::storage::{EntryHeader, LogReader, Verification};
 use vsrlog::{OpNumber, StateMachine, read_log};
@@ -49,17 +50,27 @@ pub struct InspectArguments {
 }
 
 impl DirectoryArguments {
-    pub(crate) fn load_config(&self) -> anyhow::Result<vsrlog::Config> {
-        self.group.select_group(self.config.load_config()?, CATALOG_TIMEOUT)
+    /// If `is_offline`, the route of `--group` is the one that a node on this machine has saved, if there is one.
+    pub(crate) fn load_config(&self, is_offline: bool) -> anyhow::Result<vsrlog::Config> {
+        let config = self.config.load_config()?;
+        if is_offline {
+            self.group.select_saved_route(&config, self.node.map(NodeId));
+        }
+        self.group.select_group(config, CATALOG_TIMEOUT)
     }
 
     pub(crate) fn find_path(&self) -> anyhow::Result<PathBuf> {
+        self.select_path(self.node.is_some())
+    }
+
+    /// `is_offline` is as for [`Self::load_config`].
+    pub(crate) fn select_path(&self, is_offline: bool) -> anyhow::Result<PathBuf> {
         if let Some(path) = &self.data_directory {
             return Ok(path.clone());
         }
-        let config = self.load_config()?;
+        let config = self.load_config(is_offline)?;
         let id = match self.node {
-            Some(node) => config.get_replica_on_node(vsrlog::node::NodeId(node))?.0,
+            Some(node) => config.get_replica_on_node(NodeId(node))?.0,
             None => self.replica.expect("clap requires one of the three options"),
         };
         let replicas = config.replicas;

@@ -18,7 +18,7 @@ pub(crate) fn check_command(command: &OperatorCommand, expected: &str) -> anyhow
         OperatorCommand::Inspect(arguments) => check_directory(&arguments.directory.find_path()?),
         OperatorCommand::Verify(arguments) => check_directory(&arguments.find_path()?),
         OperatorCommand::Backup(backup::Command::Create(arguments)) => {
-            check_directory(&arguments.source.find_path()?)
+            check_directory(&arguments.find_path()?)
         }
         OperatorCommand::Backup(
             backup::Command::List(repository)

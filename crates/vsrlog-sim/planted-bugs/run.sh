@@ -62,6 +62,7 @@ has_test_result() {
     [[ $1 != positions::* ]] || target=(-p vsrlog --test cluster)
     [[ $1 != replica::* ]] || target=(-p vsrlog-core --lib)
     [[ $1 != catalog::* ]] || target=(-p vsrlog-catalog --test simulation) name=${1#catalog::}
+    [[ $1 != catalog_requests::* ]] || target=(-p vsrlog-catalog --test requests) name=${1#catalog_requests::}
     [[ $1 != store::* ]] || target=(-p vsrlog-cli --test store)
     [[ $1 != jobs::* && $1 != payment_model::* && $1 != request_check::* && $1 != staging::* ]] || target=(-p fernhollow --test state_machine)
     [[ $1 != commands::import::* ]] || target=(-p fernhollow --bin fernhollow)

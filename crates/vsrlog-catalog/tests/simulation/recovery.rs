@@ -2,13 +2,28 @@
 
 use std::time::Duration;
 
-use vsrlog_catalog::{Catalog, Request};
+use vsrlog_catalog::{Answer, Catalog, Query, Request};
 use vsrlog_format::route::NodeId;
 
 use crate::FailureContext;
 use crate::world::World;
 
 impl World {
+    /// Returns whether a client's deletion of `name` would return.
+    fn is_deletion_saved(&self, name: &str) -> bool {
+        self.catalog.execute_query(Query::ListUnsavedDeletions(name.into()))
+            == Answer::Groups(Vec::new())
+    }
+
+    /// Rebuilds the catalog, starts every node, and runs until the catalog has all records.
+    fn complete_rebuild(&mut self) {
+        self.rebuild_catalog(NodeId(1));
+        (0..self.nodes.len() as u16).for_each(|node| self.restart_node(NodeId(node)));
+        while self.is_catalog_outdated {
+            self.run_event();
+        }
+    }
+
     /// Runs until it has converged, and appends each state of the catalog in which a group has changed to `catalogs`.
     fn record_catalogs(&mut self, catalogs: &mut Vec<Catalog>) {
         let list_records =
@@ -113,4 +128,96 @@ fn rebuild_waits_for_each_node_until_it_is_drained() {
     world.drain_node(NodeId(0));
     world.run_until_converged();
     assert_eq!(world.list_voter_nodes("").len(), 5);
+}
+
+/// To the previous catalog, a node that already runs with the new one is down.
+#[test]
+fn confirmed_deletion_survives_a_rebuild_with_the_records_of_a_stopped_node() {
+    for replica_count in [1, 3] {
+        let mut world = World::start_with_groups(4, &[0, 1, 2], 0);
+        world.create_group("orders", replica_count);
+        world.run_until_converged();
+        let group_id = world.expected_groups["orders"].unwrap();
+        world.stop_node(world.list_voter_nodes("orders")[0]);
+        world.delete_group("orders");
+        assert!(!world.is_deletion_saved("orders"));
+        while !world.is_deletion_saved("orders") {
+            world.run_event();
+        }
+        for step in 0..200 {
+            let _context = FailureContext(format!("{replica_count} replicas, step {step}"));
+            let mut rebuilt_world = world.clone();
+            rebuilt_world.complete_rebuild();
+            assert!(rebuilt_world.find_record(group_id).unwrap().is_deleted());
+            rebuilt_world.run_until_converged();
+            rebuilt_world.run_for(Duration::from_secs(2));
+            for node in &rebuilt_world.nodes {
+                assert!(!node.directories.contains_key(&group_id));
+                assert!(node.saved_groups.iter().all(|group| group.route.group_id != group_id));
+            }
+            (0..3).for_each(|_| world.run_event());
+        }
+    }
+}
+
+#[test]
+fn record_of_a_former_member_does_not_restore_a_deleted_group() {
+    let mut world = World::start_with_groups(5, &[0; 4], 0);
+    world.create_group("orders", 1);
+    world.run_until_converged();
+    let (group_id, source) =
+        (world.expected_groups["orders"].unwrap(), world.list_voter_nodes("orders")[0]);
+    world.drain_node(source);
+    while world.find_record(group_id).unwrap().has_member(source) {
+        world.run_event();
+    }
+    world.apply_request(Request::SetDraining { node: source, is_draining: false });
+    while world.find_record(group_id).unwrap().involves_node(source) {
+        world.run_event();
+    }
+    world.stop_node(source);
+    assert!(
+        world.nodes[source.to_index()]
+            .saved_groups
+            .iter()
+            .any(|group| group.route.group_id == group_id)
+    );
+    world.delete_group("orders");
+    world.run_for(Duration::from_secs(10));
+    world.complete_rebuild();
+    assert_eq!(world.find_record(group_id), None);
+}
+
+/// The previous catalog continues without the stopped node for `step_count` events.
+#[test]
+fn creation_that_loses_a_node_before_a_rebuild_serves_or_is_abandoned() {
+    let mut world = World::start_with_groups(6, &[0, 1, 2], 0);
+    world.create_group("new", 3);
+    let (mut kept_count, mut abandoned_count) = (0, 0);
+    while world.find_difference().is_some() {
+        for step_count in [0, 50, 1_000] {
+            let _context = FailureContext(format!("{:?}, {step_count} steps", world.time));
+            let mut world = world.clone();
+            world.stop_node(NodeId(0));
+            (0..step_count).for_each(|_| world.run_event());
+            world.complete_rebuild();
+            let mut records = world.groups.keys().filter_map(|&id| world.find_record(id));
+            match records.find(|record| record.route.name == "new" && record.is_open()) {
+                Some(record) => {
+                    let previous =
+                        world.expected_groups.insert("new".into(), Some(record.route.group_id));
+                    assert!(previous.flatten().is_none_or(|id| id == record.route.group_id));
+                    kept_count += 1;
+                }
+                None => {
+                    assert_eq!(world.expected_groups["new"], None);
+                    world.create_group("new", 3);
+                    abandoned_count += 1;
+                }
+            }
+            world.run_until_converged();
+        }
+        world.run_event();
+    }
+    assert!(kept_count > 0 && abandoned_count > 0);
 }

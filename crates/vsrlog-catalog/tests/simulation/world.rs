@@ -343,10 +343,10 @@ impl World {
             Event::ReceiveAssignments(owner, assignments) => {
                 let Some(process) = self.find_process(owner) else { return };
                 process.is_polling = false;
-                let is_changed =
-                    assignments.as_ref().is_some_and(|answer| !answer.groups.is_empty());
                 if assignments.as_ref().is_some_and(|answer| answer.awaits_records) {
-                    let requests = process.reconciler.create_restore_requests();
+                    let Node { process, directories, .. } = &self.nodes[owner.0.to_index()];
+                    let requests = (process.as_ref().unwrap().reconciler)
+                        .create_restore_requests(|group_id| directories.contains_key(&group_id));
                     // The session keeps their order.
                     return requests
                         .into_iter()
@@ -355,8 +355,8 @@ impl World {
                 assignments
                     .into_iter()
                     .for_each(|answer| process.reconciler.handle_assignments(answer));
-                if is_changed {
-                    let groups = process.reconciler.get_groups().values().cloned().collect();
+                if let Some(groups) = process.reconciler.list_records_to_save() {
+                    process.reconciler.mark_saved();
                     self.nodes[owner.0.to_index()].saved_groups = groups;
                 }
             }
@@ -439,8 +439,8 @@ impl World {
                 core_count,
                 ..
             } = self.nodes[id.to_index()];
-            let (location, load_reporter) =
-                (location.clone(), &mut process.as_mut().unwrap().load_reporter);
+            let Process { load_reporter, reconciler, .. } = process.as_mut().unwrap();
+            let location = location.clone();
             let loads = directories.keys().filter_map(|group_id| {
                 Some((
                     *group_id,
@@ -452,6 +452,7 @@ impl World {
                 state_machines: [STATE_MACHINE.into(), "vsrlog-catalog".into()].into(),
                 max_replica_count,
                 has_disk_space: true,
+                saved_generation: reconciler.get_saved_generation(),
                 load: load_reporter.create_report(core_count, loads.collect()),
                 ..NodeReport::default()
             };

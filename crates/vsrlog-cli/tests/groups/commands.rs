@@ -373,6 +373,39 @@ fn lost_catalog_is_rebuilt_from_the_nodes() {
 }
 
 #[test]
+fn rebuilt_catalog_omits_a_group_that_was_deleted_while_a_node_was_down() {
+    let deployment = TestDeployment::start(&[0, 1, 2]);
+    deployment.run_command("group create orders invoices");
+    (0..3).for_each(|id| deployment.wait_until_ready(id));
+    deployment.processes.kill_replica(0);
+    deployment.run_command("group delete orders");
+    (1..3).for_each(|id| deployment.processes.kill_replica(id));
+    deployment.run_command("catalog rebuild --node 0");
+    (0..3).for_each(|id| deployment.processes.start_replica(id).unwrap());
+    (0..3).for_each(|id| deployment.wait_until_ready(id));
+    let groups = deployment.list_objects("group list --json");
+    assert_eq!(Vec::from_iter(groups.iter().map(|group| &group["name"])), ["invoices"]);
+}
+
+#[test]
+fn directory_of_a_group_is_read_without_a_catalog() {
+    let deployment = TestDeployment::start(&[0]);
+    deployment.run_command("group create orders --replica-count 1");
+    deployment.run_command("append --group orders first");
+    deployment.processes.kill_replica(0);
+    assert!(deployment.run_command("verify --group orders --node 0").contains("are intact"));
+    assert!(
+        deployment.run_command("inspect --group orders --node 0 --entries").contains("Request")
+    );
+    for source in ["--node", "--replica"] {
+        let mut command =
+            deployment.build_command(&format!("backup create --offline --group orders {source} 0"));
+        let output = expect_success(command.arg(deployment.directory.path().join("backups")));
+        assert!(output.contains("Backed up to"), "{output}");
+    }
+}
+
+#[test]
 fn authority_is_rotated_without_a_restart() {
     let deployment = TestDeployment::start(&[0, 1, 2]);
     for step in ["add-authority", "renew --force", "remove-old-authority --force"] {

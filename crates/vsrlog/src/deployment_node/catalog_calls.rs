@@ -54,6 +54,7 @@ pub(super) async fn send_heartbeats(context: &Arc<NodeContext>) -> CatalogError 
                 .is_some_and(|time| time.elapsed() < FAILURE_DURATION),
             primary_count: status.primary_count,
             unready_count: status.unready_replicas.len(),
+            saved_generation: status.saved_generation,
             load: load_reporter.create_report(core_count, status.loads),
         };
         let request = Request::ReportNode { node, location: location.clone(), report };

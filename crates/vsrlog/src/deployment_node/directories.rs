@@ -42,11 +42,13 @@ impl GroupDirectories {
         !result.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
     }
 
+    pub(super) fn read_records(&self) -> io::Result<Vec<GroupRecord>> {
+        Ok(serde_json::from_slice(&fs::read(&self.record_path)?)?)
+    }
+
     /// The records are a copy of the catalog's, so a file that cannot be read only delays the start of the replicas.
     pub(super) fn load_records(&self) -> Vec<GroupRecord> {
-        let result =
-            fs::read(&self.record_path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
-        result.unwrap_or_else(|error| {
+        self.read_records().unwrap_or_else(|error| {
             if error.kind() != io::ErrorKind::NotFound {
                 let path = self.record_path.display();
                 tracing::warn!("cannot read {path}, so the replicas wait for the catalog: {error}");

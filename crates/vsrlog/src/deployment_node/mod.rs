@@ -11,13 +11,14 @@ mod status;
 mod supervisor;
 
 use std::collections::BTreeSet;
-use std::fmt;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
+use std::{fmt, io};
 
 use tokio::sync::watch;
-use vsrlog_catalog::CatalogError;
+use vsrlog_catalog::{CatalogError, GroupRecord};
 use vsrlog_executor::state_machine::StateMachine;
 use vsrlog_format::route::NodeId;
 use vsrlog_format::types::{BootId, ClusterId};
@@ -71,6 +72,13 @@ enum Command {
     /// Stop without handovers and shutdown markers.
     Stop,
     Shutdown,
+}
+
+/// Returns the records of groups that the node with the data directory `node_directory` has last saved. It needs neither
+/// the node nor the catalog, so they may be outdated.
+#[doc(hidden)]
+pub fn read_saved_records(node_directory: &Path) -> io::Result<Vec<GroupRecord>> {
+    GroupDirectories::new(node_directory).read_records()
 }
 
 /// Collects the state machines of a [`DeploymentNode`].

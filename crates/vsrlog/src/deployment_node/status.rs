@@ -23,6 +23,7 @@ pub struct NodeStatus {
     pub is_synchronized: bool,
     /// The recent load of each replica.
     pub(super) loads: Vec<(ClusterId, u64)>,
+    pub(super) saved_generation: u64,
     pub(super) update_time: Option<Instant>,
 }
 

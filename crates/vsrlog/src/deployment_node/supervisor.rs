@@ -57,7 +57,6 @@ pub(super) struct Supervisor {
     limits: Arc<ActionLimits>,
     /// Set while this node has the catalog's primary.
     catalog_membership: watch::Sender<Option<Membership>>,
-    has_unsaved_records: bool,
 }
 
 impl Slot {
@@ -151,7 +150,6 @@ impl Supervisor {
             tasks: JoinSet::new(),
             limits: Arc::default(),
             catalog_membership: watch::Sender::new(None),
-            has_unsaved_records: false,
         }
     }
 
@@ -176,7 +174,8 @@ impl Supervisor {
                     // The heartbeats report an unavailable catalog.
                     if let Ok(assignments) = result {
                         if assignments.awaits_records {
-                            requests = self.reconciler.create_restore_requests();
+                            let has_directory = |id| context.directories.may_have_directory(id);
+                            requests = self.reconciler.create_restore_requests(has_directory);
                         }
                         for group in &assignments.groups {
                             changed_ids.push(group.route.group_id);
@@ -188,9 +187,9 @@ impl Supervisor {
                         self.reconciler.handle_assignments(assignments);
                     }
                     if !changed_ids.is_empty() {
-                        (self.has_unsaved_records, change_time) = (true, Instant::now());
-                        self.save_records().await;
+                        change_time = Instant::now();
                     }
+                    self.save_records().await;
                     // A creator waits until these are ready.
                     let groups = self.reconciler.get_groups().values();
                     let forming_groups = groups.filter(|group| group.is_forming());
@@ -211,16 +210,14 @@ impl Supervisor {
 
     /// The actions continue after a failure, because a deletion may free the space that is lacking.
     async fn save_records(&mut self) {
-        if !self.has_unsaved_records {
-            return;
-        }
-        let records: Vec<_> = self.reconciler.get_groups().values().cloned().collect();
+        let Some(records) = self.reconciler.list_records_to_save() else { return };
         let context = Arc::clone(&self.context);
         match spawn_blocking(move || context.directories.save_records(&records)).await {
             Ok(Err(error)) => {
                 tracing::error!("cannot save the records of the node's groups: {error}")
             }
-            result => self.has_unsaved_records = result.is_err(),
+            Ok(Ok(())) => self.reconciler.mark_saved(),
+            Err(_) => {}
         }
     }
 
@@ -251,6 +248,7 @@ impl Supervisor {
         });
         let mut status = NodeStatus {
             is_synchronized: self.reconciler.is_synchronized(),
+            saved_generation: self.reconciler.get_saved_generation(),
             update_time: Some(Instant::now()),
             ..NodeStatus::default()
         };

@@ -222,9 +222,34 @@ impl DeploymentClient {
     }
 
     /// Permanently deletes the group `name`. It needs an operator's certificate. The name is free at once, and each node
-    /// stops its replica and deletes the data when it next reads the catalog.
+    /// stops its replica and deletes the data when it next reads the catalog. The call returns once a node has saved the
+    /// deletion, so that a rebuilt catalog has it too.
     pub async fn delete_group(&self, name: &str) -> Result<(), ClientError> {
-        self.session.submit_request(&Request::DeleteGroup { name: name.to_owned() }).await
+        let deadline = Instant::now() + self.session.options.timeout;
+        self.session.submit_request(&Request::DeleteGroup { name: name.to_owned() }).await?;
+        self.wait_for_saved_deletion(name, deadline)
+            .await
+            .map_err(ClientError::into_unknown_outcome)
+    }
+
+    async fn wait_for_saved_deletion(
+        &self,
+        name: &str,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
+        let query = Query::ListUnsavedDeletions(name.to_owned());
+        loop {
+            match self.session.read_answer(&query).await? {
+                Answer::Groups(groups) if groups.is_empty() => return Ok(()),
+                Answer::Groups(_) if Instant::now() >= deadline => {
+                    return Err(CatalogError::UnsavedDeletion(name.to_owned()).into());
+                }
+                Answer::Groups(_) => {
+                    self.get_catalog_client().await?.sleep_for(FIRST_POLL_INTERVAL).await
+                }
+                answer => return Err(reject_answer(&answer)),
+            }
+        }
     }
 
     /// Returns the placed groups whose names start with `prefix`, in the order of their names. Groups that are created or
