@@ -23,6 +23,8 @@ const MIN_THROTTLED_BYTES_PER_S: u64 = 16 << 20;
 /// Below this rate of the log, nothing is throttled. A cluster that restarts writes a few entries without any client,
 /// and its clients wait for the bulk I/O.
 const MIN_PROTECTED_LOG_BYTES_PER_S: u64 = 256 << 10;
+/// Above this rate of the log, the disk's bandwidth matters more than the 0.2 ms that zero-filling saves a write.
+const MAX_ZERO_FILLED_LOG_BYTES_PER_S: u64 = 16 << 20;
 /// The unused time that is made up for. It absorbs late wake-ups, and bounds a burst.
 const MAX_CREDIT: Duration = Duration::from_millis(2);
 /// What a tiny chunk costs the disk, in bytes of a large one.
@@ -136,6 +138,11 @@ impl DiskLoad {
     /// Records that a read waits for the scan of the retained log.
     pub(in crate::replica) fn mark_scan_awaited(&self) {
         self.is_scan_awaited.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether the log is too fast for zero-filling, which doubles its writes until it recycles segments.
+    pub(in crate::replica) fn is_log_fast(&self) -> bool {
+        self.log_bytes_per_s.load(Ordering::Relaxed) > MAX_ZERO_FILLED_LOG_BYTES_PER_S
     }
 
     pub(super) fn is_log_growing(&self) -> bool {
