@@ -261,7 +261,7 @@ impl NodeTransport {
             RoutingTable { own_id, loop_count: wakers.len() as u8, client_driver_count };
         let sockets = routing_table.bind_sockets(config.listen_address, config.network)?;
         let workers: Vec<_> = (0..=client_driver_count)
-            .map(|_| Worker::new(wakers[0].get_polling_window().clone()))
+            .map(|_| Worker::new(wakers[0].get_polling_window().create_worker_window()))
             .collect::<Result<_, _>>()?;
         let peer_mailboxes = wakers.iter().flat_map(|waker| {
             (0..routing_table.count_lower_classes()).map(|_| Mailbox::for_thread(waker))

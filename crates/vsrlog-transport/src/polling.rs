@@ -33,6 +33,16 @@ impl Default for PollingWindow {
 }
 
 impl PollingWindow {
+    /// About four threads poll, and they should take at most half of the cores.
+    pub const MIN_SHARED_CORE_COUNT: usize = 8;
+
+    /// Returns the window of a thread that works for this event loop: the same one if the process has enough cores,
+    /// and otherwise one that never opens.
+    pub fn create_worker_window(&self) -> Self {
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
+        if core_count >= Self::MIN_SHARED_CORE_COUNT { self.clone() } else { Self::default() }
+    }
+
     /// Allows polling until `end_time`, except during the pause after a preemption.
     pub fn set_end_time(&self, end_time: Instant) {
         self.0.end_ns.store(self.to_offset_ns(end_time), Ordering::Relaxed);

@@ -33,6 +33,8 @@ pub struct CorePlacer {
     policy: PlacementPolicy,
     /// The cores of the current layout.
     claims: Option<CoreClaims>,
+    /// Whether other programs used those cores during the last interval.
+    has_foreign_load: bool,
 }
 
 impl CorePlacer {
@@ -49,6 +51,7 @@ impl CorePlacer {
             sample: None,
             policy: PlacementPolicy::new(now),
             claims: None,
+            has_foreign_load: false,
         }
     }
 
@@ -87,6 +90,13 @@ impl CorePlacer {
         } else if self.policy.may_begin_layout(usage.own_load, now) {
             self.begin_layout(usage);
         }
+        self.has_foreign_load = (self.claims.as_ref())
+            .is_some_and(|claims| usage.compute_foreign_load(&claims.cores) > MAX_FOREIGN_LOAD);
+    }
+
+    /// Returns whether the threads are placed on cores that other programs leave idle, as of the last review.
+    pub fn has_exclusive_cores(&self) -> bool {
+        self.claims.is_some() && !self.has_foreign_load
     }
 
     /// Returns whether other programs leave no allowed core idle, and a layout includes all of those cores.
@@ -187,8 +197,11 @@ mod tests {
             [0.5, 0.0, 0.1, 0.5, 0.0].map(|load| count_apply_cores(&mut placer, load, now));
         assert_eq!(counts, [full_count, placed_count, placed_count, full_count, placed_count]);
 
+        assert_eq!(placer.has_exclusive_cores(), has_enough_cores);
+
         let other_placer = CorePlacer::new(false);
         assert_eq!(count_apply_cores(&mut placer, 0.0, now), full_count);
+        assert!(!placer.has_exclusive_cores());
         drop(other_placer);
         assert_eq!(count_apply_cores(&mut placer, 0.0, now), placed_count);
 

@@ -120,6 +120,7 @@ pub(super) async fn run_monitor(
             shared_status.is_starved.store(is_starved, Ordering::Relaxed);
         }
         placer.review_placement();
+        shared_status.has_exclusive_cores.store(placer.has_exclusive_cores(), Ordering::Relaxed);
         memory_limit.into_iter().for_each(release_memory_near_limit);
         for event in trace_events.try_iter().take(trace_events.len()) {
             tracing::debug!(replica, ?event, "protocol event");

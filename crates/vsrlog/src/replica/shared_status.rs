@@ -14,6 +14,8 @@ pub(super) struct SharedStatus {
     pub(super) outvoted_peer_count: AtomicUsize,
     /// The monitor's last result of [`super::starvation`], which the protocol takes.
     pub(super) is_starved: AtomicBool,
+    /// The monitor's last result of [`vsrlog_transport::CorePlacer::has_exclusive_cores`].
+    pub(super) has_exclusive_cores: AtomicBool,
 }
 
 impl SharedStatus {
@@ -23,6 +25,7 @@ impl SharedStatus {
             max_age,
             outvoted_peer_count: 0.into(),
             is_starved: false.into(),
+            has_exclusive_cores: false.into(),
         }
     }
 

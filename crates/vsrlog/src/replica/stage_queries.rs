@@ -7,6 +7,7 @@ use vsrlog_format::message::{CLIENT, Message, Payload};
 use vsrlog_format::operator::{OperatorCommand, OperatorReply, decode_command, encode_result};
 use vsrlog_format::types::{ClientAddress, ClientRole};
 
+use super::polling_policy::precedes_append;
 use super::protocol_host::ProtocolHost;
 
 impl ProtocolHost {
@@ -24,6 +25,7 @@ impl ProtocolHost {
             drop(self.clients.queue_message(client.connection, response));
         } else {
             stages.record_message(&message);
+            self.has_new_request |= precedes_append(&message.payload);
             self.replica.handle_client_message(client, message);
         }
     }

@@ -143,6 +143,7 @@ pub(super) fn start_workers(
         next_status_time: Default::default(),
         deferred_executions: Vec::new(),
         next_report_time: Default::default(),
+        has_new_request: false,
         revocation_generation: 0,
     };
     // A node with many groups watches the memory of the process itself.
