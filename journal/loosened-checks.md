@@ -421,7 +421,7 @@ An independent reader (a model) gave these verdicts from the diffs.
 | 5c7adfef | Test disks, `fuzz/src/plain_log.rs` | **As strict.** Only `count_links` and an ignored new field. |
 | ad94f05d | `replaced_boots.rs` | **As strict.** Only a new field of an event. |
 | 2153396f, 259e6ee7 | Additions only | **Stricter.** |
-| c6f56833 | `deadlines.rs` | Same thresholds, and more seeds and cases. The factor 10 moved from seed 1 (the default) to seed 2, so that old case no longer runs, which is **weaker** by one case for each test. The test of small requests moved from seed 1 to 0. Add `(1, 10)` to both lists, unless it fails, which would be a find. |
+| c6f56833 | `deadlines.rs` | Same thresholds, and more seeds and cases. The factor 10 moved from seed 1 (the default) to seed 2, so that old case no longer runs, which is **weaker** by one case for each test. The test of small requests moved from seed 1 to 0. `(1, 10)` has since been added to both lists, and passes. |
 | c6f56833 | `credit/tests.rs`, `short_timeouts_limit_the_grants_...` | **Changed with the behavior.** The old test required the limit without a late request, which was the bug overload-10. The assertions are the same after a late request, and a new test covers the idle case. The planted bug `credit-ignores-timeouts` is equivalent. |
 | 93bbb35a | `driver/overload.rs`, bound on queues | **Stricter:** it removes the allowance for headers. The commit's title says the opposite. |
 | 2431a3c0 | `checker/health.rs` | **As strict without `sleeps_when_idle`,** where both new terms are zero. That covers every earlier test and all random seeds. **Weaker than promise 10 with it** (only `hazards/sleep.rs`): the extra 24 s of silence and 96 s of a stall apply even while the group is awake, so nothing checks that a busy group of a deployment reports a stall within its health timeout. No random seed sets `sleeps_when_idle`, although every group of a deployment does. |

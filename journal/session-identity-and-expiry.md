@@ -66,3 +66,15 @@ conditions in the storage targets showed that recovery could return a checkpoint
 
 The simulator excuses a fatal error after a device failure. It must not excuse this one, or it would hide the bugs that the
 assertions used to show. That is why the executor does not report it as a `CheckpointError`.
+
+## Requests that the cluster holds back
+
+Since bulk requests wait for late checkpoints and for their fair turn, a session with a timeout under a second could expire behind its own request.
+
+| Option | Verdict |
+|---|---|
+| The primary counts the sessions in its queue as active | It does not see the requests that wait at an entry point, which are most. |
+| No session expires while a request is held | An abandoned session would outlast any overload. |
+| **An entry point reports the sessions whose requests have been pending for an eighth of the timeout** | Chosen. It covers every queue, and sends nothing unless a request waits that long. |
+
+A call that waits for credit has no number yet, and its client renews the session before it sends. The test is `sessions_do_not_expire_while_their_requests_wait_for_a_checkpoint`, which fails without the reports.

@@ -255,6 +255,7 @@ fn create_samples() -> Vec<Message> {
         Payload::FenceCommitted(ForwardingFence { token: 1, op }),
         Payload::ReplyMark(ReplyMark { op, checksum: 9 }),
         Payload::RequestTimeMark(RequestTimeMark { timestamp: Timestamp(1) }),
+        Payload::WaitingSessions(NoFields {}, body.clone()),
         Payload::ForwardedHold(ForwardedHold { token: 1 }),
         Payload::ForwardedRejection(ForwardedRejection { token: 1, reason: RejectionReason::Lost }),
         Payload::ForwardedRegistration(ForwardedRegistration { token: 1, registered }),

@@ -169,6 +169,7 @@ impl Message {
                 | Payload::OperatorRequest(_, body)
                 | Payload::OperatorResponse(_, body)
                 | Payload::Submissions(_, body)
+                | Payload::WaitingSessions(_, body)
                 | Payload::ValidationQuery(_, body)
                 | Payload::ValidationResult(_, body)
                 | Payload::PrefetchQuery(_, body)
@@ -319,6 +320,7 @@ define_commands! {
         PrepareHeader = 25,
         ForwardedChecksum = 27,
         ForwardedAnnouncement = 28,
+        WaitingSessions = 47,
         Submissions = 50,
         ValidationQuery = 56,
         ValidationResult = 57,

@@ -52,6 +52,24 @@ define_wire_struct! {
 }
 
 define_wire_struct! {
+    /// A session whose request has been pending at an entry point for a while. The primary counts it as active.
+    WaitingSession {
+        /// The session that the request names.
+        id: SessionId,
+        /// The sender of the request.
+        identity: ClientIdentity,
+    }
+}
+
+impl WaitingSession {
+    /// Yields the elements of the `body` of a `WaitingSessions` message.
+    pub fn decode_list(body: &[u8]) -> impl Iterator<Item = Self> {
+        let elements = body.chunks_exact(size_of::<Self>());
+        elements.filter_map(|bytes| zerocopy::TryFromBytes::try_read_from_bytes(bytes).ok())
+    }
+}
+
+define_wire_struct! {
     /// Says that a forwarded registration has committed.
     ForwardedRegistration {
         /// The submission.

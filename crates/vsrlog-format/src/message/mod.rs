@@ -102,6 +102,8 @@ pub enum Payload {
     ForwardedRejection(ForwardedRejection),
     ForwardedRegistration(ForwardedRegistration),
     ForwardedHold(ForwardedHold),
+    /// Its body is a list of [`WaitingSession`]s.
+    WaitingSessions(NoFields, Body),
     ValidationQuery(ValidationQuery, Body),
     ValidationResult(ValidationResult, Body),
     PrefetchQuery(PrefetchQuery, Body),
@@ -206,6 +208,7 @@ impl Payload {
             | Self::ForwardedRejection(_)
             | Self::ForwardedRegistration(_)
             | Self::ForwardedHold(_)
+            | Self::WaitingSessions(..)
             | Self::ValidationResult(..)
             | Self::PrefetchResult(_)
             | Self::DoViewChange(..)

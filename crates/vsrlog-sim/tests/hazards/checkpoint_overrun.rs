@@ -7,7 +7,7 @@ use vsrlog_format::entry::{ENTRY_HEADER_SIZE, EntryKind};
 use vsrlog_format::memory::{MemoryBudget, UNSAVED_BYTES_PER_ENTRY_BYTE};
 use vsrlog_format::operator::OperatorCommand;
 use vsrlog_format::types::View;
-use vsrlog_sim::{A, B, CallOptions, ClientId, Cluster, MIN_PAYLOAD_SIZE, Stage};
+use vsrlog_sim::{A, B, CallOptions, ClientId, ClientLocation, Cluster, MIN_PAYLOAD_SIZE, Stage};
 
 use crate::script::*;
 
@@ -73,6 +73,36 @@ fn light_requests_pass_a_bulk_load_that_waits_for_a_checkpoint() {
     ALL.into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
     calls.into_iter().for_each(|call| _ = cluster.wait_for_reply(call));
     assert_eq!(cluster.count_started_views(), 1);
+}
+
+#[test]
+fn sessions_do_not_expire_while_their_requests_wait_for_a_checkpoint() {
+    const BATCH_BYTES: usize = 100_000;
+    const SESSION_TIMEOUT: Duration = Duration::from_millis(400);
+    let (mut cluster, idle_client) = start_with_protocol(ProtocolConfig {
+        checkpoint_interval_bytes: 5 * BATCH_BYTES,
+        max_checkpoint_overrun_bytes: 10 * BATCH_BYTES,
+        // Requests then wait both at the primary and in the queues of the entry points.
+        client_pipeline_bytes: BATCH_BYTES / 4,
+        session_timeout_ms: SESSION_TIMEOUT.as_millis() as u64,
+        ..Default::default()
+    });
+    let idle_session = cluster.get_client(idle_client).get_session().unwrap();
+    ALL.into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+    let locations = [A, B].into_iter().cycle().take(14).map(ClientLocation::At);
+    let clients = Vec::from_iter(locations.map(|location| cluster.add_client_at(location)));
+    let options = CallOptions { request_size: BATCH_BYTES, ..Default::default() };
+    let senders = clients.iter().cycle().take(3 * clients.len());
+    let calls = Vec::from_iter(senders.map(|&id| cluster.submit_request_with(id, options)));
+
+    cluster.run_for(5 * SESSION_TIMEOUT);
+
+    let waiting_count = calls.iter().filter(|&&call| cluster.get_result(call).is_none()).count();
+    assert!(waiting_count >= 20, "{waiting_count} batches wait");
+    let mut log = cluster.get_committed_log().iter();
+    assert!(log.any(|entry| entry.kind == EntryKind::Expire && entry.session == idle_session));
+    ALL.into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
+    calls.into_iter().for_each(|call| _ = cluster.wait_for_reply(call));
 }
 
 #[test]

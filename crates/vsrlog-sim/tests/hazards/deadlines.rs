@@ -102,7 +102,7 @@ fn check_timely_goodput(
 
 #[test]
 fn clients_with_medium_requests_get_the_capacity_within_their_timeouts() {
-    for (seed, factor) in [(0, 2), (1, 2), (2, 10)] {
+    for (seed, factor) in [(0, 2), (1, 2), (1, 10), (2, 10)] {
         check_timely_goodput(seed, 6, 32_000, Duration::from_millis(200), factor);
         check_timely_goodput(seed, 16, 32_000, Duration::from_millis(100), factor);
     }
@@ -110,7 +110,7 @@ fn clients_with_medium_requests_get_the_capacity_within_their_timeouts() {
 
 #[test]
 fn clients_with_full_batches_get_the_capacity_within_their_timeouts() {
-    for (seed, factor) in [(0, 2), (1, 2), (2, 10)] {
+    for (seed, factor) in [(0, 2), (1, 2), (1, 10), (2, 10)] {
         check_timely_goodput(seed, 15, 250_000, Duration::from_millis(150), factor);
     }
 }

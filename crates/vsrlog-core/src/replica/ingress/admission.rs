@@ -26,7 +26,7 @@ use vsrlog_format::memory::LimitPolicy;
 use vsrlog_format::message::{
     BundleReader, Forwarded, ForwardedHold, ForwardedRegistration, ForwardedRejection,
     ForwardedRequest, ForwardingFence, Payload, RecoveryState, RejectionReason, Submission,
-    ValidationQuery, ValidationResult,
+    ValidationQuery, ValidationResult, WaitingSession,
 };
 use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_format::session::SessionSummary;
@@ -324,6 +324,19 @@ impl Admission {
             self.arrival_times[index] = now;
             self.batch_timer.record_item(&item.submission);
             self.queue.push_back((entry_point, QueueItem::Submission(item, false)));
+        }
+    }
+
+    pub(in crate::replica) fn record_waiting_sessions(
+        &mut self,
+        now: Instant,
+        waiting_sessions: impl IntoIterator<Item = WaitingSession>,
+    ) {
+        let Some(sessions) = &mut self.sessions else { return };
+        for WaitingSession { id, identity } in waiting_sessions {
+            if let Some(session) = sessions.find_owned(id, identity) {
+                session.attach_client(now);
+            }
         }
     }
 

@@ -19,3 +19,4 @@ mod silent_entry_points;
 mod submission_queue;
 pub(super) mod validation;
 pub(super) mod validation_service;
+mod waiting_sessions;
