@@ -84,6 +84,22 @@ fn loaded_records_outlast_other_requests_checkpoints_and_the_cache() {
 }
 
 #[test]
+fn batch_reads_no_record_that_was_saved_and_evicted_after_its_job() {
+    let mut ledger = TestLedger::new().with_id_cache_size(0);
+    let transfers: Vec<_> = (0..200).map(|suffix| build_transfer(START_MS, suffix)).collect();
+    ledger.create_transfers(&transfers[..100]);
+    ledger.take_checkpoint();
+    ledger.create_transfers(&transfers[100..]);
+    ledger.defer_prefetch(&transfers).unwrap()();
+
+    ledger.take_checkpoint();
+
+    ledger.store.take_counters();
+    assert_eq!(ledger.create_transfers(&transfers), [Exists; 200]);
+    assert_eq!(ledger.store.take_counters().read_call_count, 0);
+}
+
+#[test]
 fn failed_job_leaves_the_read_to_the_request() {
     let mut ledger = TestLedger::new();
     let transfer = ledger.store_transfer_at(START_MS);

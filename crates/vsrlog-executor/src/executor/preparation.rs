@@ -43,6 +43,9 @@ impl PreparedRequests {
     }
 }
 
+/// The requests of one prefetch query are released together, and then applied without a gap. So a larger one is alone.
+const MAX_JOINED_BYTES: usize = 16 << 10;
+
 impl<S: StateMachine> Executor<S> {
     /// Prepares consecutive committed `entries`, which are applied next.
     pub(super) fn prepare_group(&mut self, entries: &[Entry]) {
@@ -128,8 +131,16 @@ impl<S: StateMachine> Executor<S> {
         let context = ApplyContext { timestamp, ..self.get_applied_context() };
         let (mut results, mut failed_reads) = (BTreeMap::new(), Vec::new());
         let (mut jobs, mut deferred_requests) = (Vec::new(), Vec::new());
+        let mut deferred_bytes = 0;
         for body in bodies {
             let (request, bytes) = (body.get_checksum(), body.get_bytes());
+            // The primary sends a request without a result again.
+            if deferred_bytes > 0
+                && deferred_bytes + bytes.len() > MAX_JOINED_BYTES
+                && !prefetched.contains(&request)
+            {
+                continue;
+            }
             let is_valid = validate_request(validator, bytes, version).is_ok();
             if is_valid && self.may_need_stored_data(bytes) {
                 if !prefetched.contains(&request)
@@ -137,6 +148,7 @@ impl<S: StateMachine> Executor<S> {
                 {
                     jobs.push(job);
                     deferred_requests.push(bytes);
+                    deferred_bytes += bytes.len();
                     continue;
                 }
                 // Any other error is left to the request's `Apply`.

@@ -138,6 +138,23 @@ fn slow_prefetches_delay_only_their_session_and_cause_no_handover() {
 }
 
 #[test]
+fn large_requests_that_arrive_together_get_separate_prefetches() {
+    let (mut cluster, _) = start_with_two_clients();
+    let clients = [(); 4].map(|()| cluster.add_client_at(ClientLocation::At(B)));
+    clients.iter().for_each(|&client| _ = cluster.commit_request(client));
+    let results = cluster.copy_packets(match_packets!(Payload::PrefetchResult(_)));
+    let options = CallOptions { request_size: 10_000, checks_history: true, ..Default::default() };
+    cluster.stall_stage(A, Stage::Apply);
+    let calls = clients.map(|client| cluster.submit_request_with(client, options));
+    cluster.run_for(Duration::from_millis(20));
+
+    cluster.resume_stage(A, Stage::Apply);
+
+    calls.into_iter().for_each(|call| _ = cluster.wait_for_reply(call));
+    assert_eq!(cluster.get_matched_packets(results).len(), 2 * clients.len());
+}
+
+#[test]
 fn primary_hands_over_if_only_its_prefetch_hangs() {
     let (mut cluster, [client, _]) = start_with_two_clients();
     cluster.run_for_timeouts(64);

@@ -540,7 +540,14 @@ impl Admission {
         entry_points: ReplicaSet,
     ) -> Option<AdmissionRound> {
         let (now, health_timeout) = (context.get_now(), context.config.get_health_timeout());
-        if self.validation.prefetches.finish_queries(now, health_timeout, entry_points) {
+        // Clients can remain at a replica that is not recommended.
+        let suspicion_timeout = Duration::from_millis(context.config.suspicion_timeout_ms);
+        let has_clients = |replica: &ReplicaId| {
+            entry_points.contains(*replica)
+                || now - self.arrival_times[replica.to_index()] < suspicion_timeout
+        };
+        let awaited_backups = context.iter_other_replicas().filter(has_clients).collect();
+        if self.validation.prefetches.finish_queries(now, health_timeout, awaited_backups) {
             self.held.requeue_items(&mut self.queue);
         }
         let Admission {
