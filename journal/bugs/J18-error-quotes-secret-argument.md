@@ -12,3 +12,9 @@
   `password_in_place_of_a_number_is_not_quoted`.
 - **Limit:** `--config correct-horse` has the same arguments and the same files whether that word is a password or a mistyped name, so the command prints the same error.
   It could omit the password only by naming no missing file at all. The libraries quote any path that is not PEM text. `password_in_place_of_a_path_is_not_quoted` is expected to fail.
+
+## Configurations, keys and certificates
+
+The last limit no longer holds for these files, in the commands or the libraries, and that test passes. An error omits the missing part of a path unless it has the extension of such a file.
+For a configuration it does so only if the path is relative and its first component is missing, and the commands still name their default. The cost is that `--config mistyped` appears as `REDACTED`.
+Other paths are unchanged: their errors have many sources, and a filter over the whole message would also replace ordinary words and the directory that a command is to create.

@@ -39,7 +39,12 @@ impl ConfigArguments {
     pub fn load_config(&self) -> anyhow::Result<Config> {
         Config::load(self.get_file_path()).map_err(|error| match &error {
             ConfigError::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound => {
-                let program = get_program_name();
+                // The library omits a name that may be a password.
+                let (program, path) = (get_program_name(), get_default_directory());
+                let error = match self.path == path && !path.exists() {
+                    true => ConfigError::Io { operation: "read", path, cause: cause.clone() },
+                    false => error.clone(),
+                };
                 anyhow!("{error}; pass --config, or create a cluster with `{program} init`")
             }
             _ => anyhow!(error),

@@ -94,11 +94,25 @@ fn password_in_place_of_a_number_is_not_quoted() {
     assert!(error.contains("--timeout-ms") && !error.contains(PASSWORD), "{error}");
 }
 
-/// Known bug: the password equals a mistyped name, which the error must quote.
 #[test]
-#[should_panic(expected = "the error quotes the password")]
 fn password_in_place_of_a_path_is_not_quoted() {
     assert!(!run_with_password("--config").contains(PASSWORD), "the error quotes the password");
+    let cluster = TestCluster::create(1);
+    let error = Config::load(PASSWORD).unwrap_err();
+    assert_absent(&format!("{error} {error:?}"), PASSWORD);
+    let set_key = |config: &mut Config| config.client_key.set_file_name(PASSWORD);
+    let mut command = cluster.build_misconfigured_command("tail", set_key);
+    assert_absent(&expect_error(&mut command, "REDACTED"), PASSWORD);
+}
+
+#[test]
+fn missing_configuration_is_named_if_it_is_the_default_or_has_an_extension() {
+    let directory = tempfile::tempdir().unwrap();
+    for (arguments, expected) in
+        [(&["tail"][..], "vsrlog-cluster"), (&["tail", "--config", "other.toml"], "other.toml")]
+    {
+        expect_error(create_command().args(arguments).current_dir(&directory), expected);
+    }
 }
 
 #[test]

@@ -25,7 +25,7 @@ use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
 use vsrlog_format::quorum::{MAX_REPLICA_COUNT, MAX_VOTER_COUNT, Member, MemberRole, Membership};
 use vsrlog_format::route::split_member_address;
 use vsrlog_format::types::{ClusterId, Epoch, ReplicaId};
-use vsrlog_transport::CertificateError;
+use vsrlog_transport::{CertificateError, redact_missing_path};
 
 use self::address::Address;
 pub(crate) use self::address::{check_address, resolve_addresses};
@@ -181,7 +181,11 @@ impl Config {
             return Err(ConfigError::InvalidValue(message.to_owned()));
         }
         let path = &if path.is_dir() { path.join(CONFIG_FILE_NAME) } else { path.to_owned() };
-        let bytes = fs::read(path).map_err(create_io_error("read", path))?;
+        let bytes = fs::read(path).map_err(|cause| {
+            let may_be_password = path.iter().next().is_some_and(|name| !Path::new(name).exists());
+            let path = if may_be_password { &redact_missing_path(path) } else { path };
+            create_io_error("read", path)(cause)
+        })?;
         let directory = get_parent_directory(path).map_err(create_io_error("read", path))?;
         Self::parse(&bytes, &directory)
             .map_err(|message| ConfigError::InvalidFile { path: path.to_owned(), message })

@@ -10,6 +10,7 @@ mod credentials;
 mod identity;
 mod pem_file;
 mod reload;
+mod secret_paths;
 mod validation;
 
 use std::io;
@@ -22,6 +23,7 @@ pub use identity::Identity;
 pub(crate) use identity::{ANY_REPLICA_NAME, to_peer_id};
 pub use pem_file::Certificate;
 use pem_file::PemFile;
+pub use secret_paths::redact_missing_path;
 pub(crate) use vsrlog_format::access::KeyFingerprint;
 
 /// Why certificates cannot be generated, saved or loaded.

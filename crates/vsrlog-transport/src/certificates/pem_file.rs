@@ -36,8 +36,11 @@ impl PemFile {
             let source = io::Error::new(io::ErrorKind::InvalidInput, "expected the path of a file");
             return Err(CertificateError::Read { path: "(PEM text)".into(), source });
         }
-        let bytes = fs::read(path)
-            .map_err(|source| CertificateError::Read { path: path.into(), source })?;
+        let bytes = fs::read(path).map_err(|source| {
+            let is_missing = source.kind() == io::ErrorKind::NotFound;
+            let path = if is_missing { super::redact_missing_path(path) } else { path.into() };
+            CertificateError::Read { path, source }
+        })?;
         // Text that was pasted from YAML or a terminal is indented or padded.
         let text = encoding_rs::UTF_8.decode(&bytes).0;
         // Concatenation joins two lines if the first file has no final newline, and leaves byte order marks.
