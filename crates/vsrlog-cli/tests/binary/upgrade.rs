@@ -13,7 +13,7 @@ use vsrlog_storage::{FileDisk, Storage, StorageOptions};
 
 use crate::backup::read_new_cluster;
 use crate::backup_store::build_url_command;
-use crate::fixture::{TestCluster, compute_checksums, expect_success};
+use crate::fixture::{TestCluster, compute_checksums, expect_success, wait_until};
 use crate::migration_fixture::check_kill_at_every_write;
 use crate::store_fixture::TestStore;
 
@@ -73,8 +73,12 @@ fn records_and_backups_of_the_first_release_open_and_move_to_the_archive() {
     let processes = cluster.start_replicas();
     cluster.check_records(&expected);
     expected += &cluster.append_history("d", 1);
+    // The checkpoint may precede the last 1,100 KiB that `append_history` has appended.
+    let min_bytes = expected.len() as u64 - (1_100 << 10);
+    wait_until("the archive has the records of the checkpoint", || {
+        (cluster.list_archived_objects(&store).values().sum::<u64>() > min_bytes).then_some(())
+    });
     cluster.wait_until_archived();
-    assert!(cluster.list_archived_objects(&store).values().sum::<u64>() > 5 << 20);
     drop(processes);
     let _processes = cluster.start_replicas();
     cluster.check_records(&expected);
