@@ -374,7 +374,7 @@ The ids operator4-1 to operator4-4 also name other bugs in the table above. In `
 | break-replay-1 | hang | `new_field_with_lagging_replica_hangs` | [Fixed](bugs/break-replay-1-2-8-lagging-replica-blocks-upgrade.md) |
 | break-replay-2 | hang | `upgrade_with_lagging_replica_hangs` | [Fixed](bugs/break-replay-1-2-8-lagging-replica-blocks-upgrade.md) |
 | break-replay-3 | other | `backup_fails_beside_slow_standby` | [Fixed](bugs/break-replay-3-backup-waits-for-standby.md) |
-| break-replay-4 | hang | `unchanged_voter_waits_after_crash` | [Fixed](bugs/break-replay-4-unchanged-voter-waits-after-crash.md) |
+| break-replay-4 | hang | `unchanged_voter_waits_after_crash` | Open again: [result digests](result-digests.md) have replaced [its fix](bugs/break-replay-4-unchanged-voter-waits-after-crash.md) |
 | break-replay-5 | loss | `returning_zone_rewrites_state` | [Fixed](bugs/break-replay-5-6-7-unchanged-minority-accepts-replay.md) |
 | break-replay-6 | loss | `upgraded_standbys_rewrite_state` | [Fixed](bugs/break-replay-5-6-7-unchanged-minority-accepts-replay.md) |
 | break-replay-7 | loss | `replaced_disk_rewrites_state` | [Fixed](bugs/break-replay-5-6-7-unchanged-minority-accepts-replay.md) |

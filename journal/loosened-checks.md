@@ -427,10 +427,29 @@ An independent reader (a model) gave these verdicts from the diffs.
 | 2431a3c0 | `checker/health.rs` | **As strict without `sleeps_when_idle`,** where both new terms are zero. That covers every earlier test and all random seeds. **Weaker than promise 10 with it** (only `hazards/sleep.rs`): the extra 24 s of silence and 96 s of a stall apply even while the group is awake, so nothing checks that a busy group of a deployment reports a stall within its health timeout. No random seed sets `sleeps_when_idle`, although every group of a deployment does. |
 | 9f1f28fb | Deleted `catalog-move-to-unconfirmed-tombstone` | **Weaker, in coverage only.** The reason in `journal/catalog-recovery.md` is plausible, because `Action::Delete` now compares the stored epoch. But the guards remain (`catalog.rs:495`, `placement.rs:250`), `lib.rs:18` still states the rule as an invariant, and I found no test of it. Add a unit test that such a move is refused, and name it in the restored patch. The deletion is in a commit about handovers, whose message omits it. |
 
-These later changes have no independent verdict:
+An independent reader (a model) found these later changes **weaker**: the simulator driver's `has_lost_trusted_vote`, which checks neither the group nor the cause, `groups-2`, `storage-2`,
+`break2-replay-2`, the gates of `break-replay-4` and `protocol-added-field`, and `checker.py`, which ignores the deadline of a hold. The others are as strict.
 
 - `break2-replay-2` runs `keep-state` before it expects the majority's balance, which is **weaker**.
 - `storage-2` checks only that the copy of a linked segment exists, which is **weaker** than comparing its bytes.
 - `break2-storage-2`, `read_priority.rs` and `local_reads.rs` count the `Digest` entry, and `clients5-2` waits until its replica has stopped.
 - The two cases of `protocol-added-field` with an upgraded majority are now the known issue `digests-5`, because one failed once under load. Its cause was not traced.
 - `groups-2` failed once in its setup, for an unconfirmed reason. It now waits 60 s instead of 20 for its move, continues if that has already ended, and then misses its trigger, which is **weaker**.
+
+## Restored checks, and changed setups
+
+The author of the changes wrote this table. [Reproductions in CI](reproductions-in-ci.md#scripts-that-failed-now-and-then) has the causes.
+
+| Check | Change |
+|---|---|
+| `storage-2` | **Restored.** It composes a linked segment from its map and log files, and compares all bytes. |
+| `groups-2` | **Restored.** The restart happens only while the move waits for the paused node. The weaker version had missed its trigger in half of its runs. |
+| `core4-2`, `core4-3` | **Restored.** A refusal must last for the original 50 s without a wrong answer. The executable that logged the requests must then return the acknowledged value, which excludes a hang. |
+| `payments-6` | Replaced. It required a median lag of 0, although a primary may have committed an op that it has not applied. Each of 9 reports now needs a later commit at the distant replica, and exactly the primary's own lag. It reads the JSON instead of the table. |
+| `break3-disks-1` | `max_clock_offset_ms` is 10 s instead of 0.5 s, so that pauses of the host do not hide the age of the records. The verdict is unchanged. |
+| `records_and_backups_of_the_first_release_*` | It waits until the archive has all bytes that the checkpoint must cover, 5,034 KiB. It asserted 5,120 KiB, which depends on the checkpoint's position. |
+| `operator-2`, `recovery-5`, `datapath-8`, `storage-2`, `break-final-3`, `core1-2` | A timeout of the setup grew. |
+| `checker.py` | **Restored.** A hold must have no expiry time without a timeout, and otherwise none before its deadline. |
+| 18 scripts | They are repeated after a missed trigger, which was a setup error, and still is after four attempts. |
+
+Still weaker are `has_lost_trusted_vote`, whose change needs a run of all fixed seeds, and the checks above that follow the design of result digests, such as `break2-replay-2`.

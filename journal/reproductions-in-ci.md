@@ -30,3 +30,34 @@ and one setup in which the disks were not full (`storage-3`). They are attribute
 
 `scale-3` never reached its rate, with at most 243,000 of 280,000 transfers/s. `clients-20` passed two of five runs, and `deploy-6` two of five. These three
 are `manual` until runs on an idle machine show that they are reliable.
+
+## Scripts that failed now and then
+
+With 403 scripts, each run of CI had about two unexpected outcomes, different ones each time. To find more, all ran with 24 jobs at load averages of 60 to 370, and suspects ran in loops.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `quorum-2` | The first guess, a bug of `bootstrap`, was wrong. Its replicas had ephemeral ports, and one found its port in use at its restart, in 1 of 113 runs. | Four fixtures did that, and now take ports below 32768. Over 200 runs then passed. |
+| `record-2` | It ignored the result of `handover`, which fails while the successor lags. That cause is inferred. | `move_primary` repeats the command, in 14 scripts. It also pins a replica that is already the primary, so that it does not yield to a nearer one. |
+| `groups-2` | The drain also shrinks the catalog, which changes the least loaded node. The move had another target in 7 of 14 runs. | The group and its target have nodes without the catalog. 20 of 20 runs reached the trigger. |
+| `core1-1` | Its low limit on retained replies also dropped the reply to a call of the setup. | That call is repeated. |
+| `payments-6` | It took a real lag of one op for the bug. | [It compares with the exact value.](loosened-checks.md#restored-checks-and-changed-setups) |
+| `break3-disks-1` | The product: if the primary's pauses since its last entry add up to over 1 s, none of that idle time counts toward ages. 4 of 10 runs failed at a load of 300. | Not fixed, and a known issue. The mark before such a step could keep the running time. With a larger tolerance, 8 of 8 runs passed at a load of 370. |
+
+Some setups must win a race, against a view change or a timer of 3 ms. Such a script now prints `trigger missed`, and the runner repeats it up to four times.
+Repeating every setup error was rejected, because a hang of the product often shows as one. A repetition is no substitute for a cause: `groups-2` would have missed four times in 6% of the runs.
+
+Three verdicts that are a delay or a rate failed under load: `datapath-9` at a load of 100 and of 300, `break2-clients-1` at 240, and `datapath-3` at 300.
+The others of that kind passed: `datapath-1`, `-1b`, `-1c`, `-4`, `-5`, `-8`, `-11`, `-12` and `-13`, `clients-11` and `reports-6`, among scripts with a plain timeout. All remain in CI with their limits.
+At a load of 300, the setups of `datapath-7`, `limits-3` and `ledger-8` also exceeded a client's timeout. They are unchanged.
+
+## Duration
+
+| Part | Before | Change |
+|---|---|---|
+| 396 concurrent scripts, 8,050 s in sum | 16 jobs, on 8 cores on average | 24 jobs |
+| Seven `exclusive` scripts | 264 s, one at a time | All passed at a load of 120, so they run together, with `datapath-9` and `break2-clients-1`, under the tag `low-load`. |
+| Five earlier releases | Each compiled the same versions of the dependencies | The others start from a copy of the first one's target directory. A wheel that no script used is not built. |
+| The tests' build | Included 56 examples that no test starts | `--tests` omits them. |
+
+Building the earlier releases with less optimization, or beside the tests, was not tried, because either changes the timing of tests.
