@@ -30,7 +30,7 @@ The first version had these defects.
 | Defect | Fix | Not chosen |
 |---|---|---|
 | The local budget counts the sizes of segments. A segment of 4.8 MB kept a file of 64 MiB under a budget of 16 MiB (`reports-3`). | A replica with an archive links nothing. | The budget is divided by the offsets in the replicated index, and the linked files differ between replicas. A limit on the files' size would still leave their padding uncounted. |
-| Without an archive, the same segment kept 14 times its size after a trim. | Large bodies must fill half of the linked files. A checkpoint that ends early in a file copies its last segment. | Punching holes needs to know the ranges that the log and the other segments still use, and a mistake would destroy data. So deleted records stay in the file that the first retained segment links. |
+| Without an archive, the same segment kept 14 times its size after a trim. | Large bodies must fill half of the linked files. A checkpoint that ends early in a file copies its last segment. | Punching holes needs to know the ranges that the log and the other segments still use, and a mistake would destroy data. Deleted records were [removed later](#removing-trimmed-records). |
 | A file system that accepts `link` and always reports one name made the log recycle linked files, which lost records. | The count is checked after each link. | |
 | A full disk could not repair one block, because the segment's own file was allocated up to that block. | The file is sparse, and its first 128 blocks may use the reserve. | Without a limit, a few missing links would empty the reserve. |
 | A deletion stopped at a missing link, and left the later ones. | It continues past up to 64 missing names. | |
@@ -38,6 +38,27 @@ The first version had these defects.
 The measurements below precede these fixes, and had no archive.
 
 These are still written twice: everything in a cluster with an archive, requests below 16 KiB, a request with several batches of a `LogWriter`, a request that spans two segments, and the replay after a restart.
+
+## Removing trimmed records
+
+A file of the log has 64 MiB and a segment about 15, so the first retained segments linked a file that began with trimmed records. Before the links, a trim
+left only the trimmed part of one segment, and the log's own files until they were recycled.
+
+| Option | Verdict |
+|---|---|
+| Overwrite or punch the start of the file | The log may still use it, and a wrong offset destroys the only copy. |
+| End a segment wherever a file of the log ends | Segments are replicated, and the files differ between replicas. |
+| Copy the segment into its own file in place | A torn block there takes precedence over the intact block of the map. With one replica, that loses records. |
+| **Copy to another name, sync, rename, and delete the links** | Chosen. Each block is verified first, and a damaged segment keeps its links until it is repaired. |
+
+The local history worker decides from stored facts, so a restart needs no record of its own. If a segment's first file has a deleted record, that file also has
+every retained record before the segment. So a segment is copied if the offset of its first body in that file is at least seven eighths of the size of the retained segments before it.
+The search ends at the first linked segment for which it is less. It also covers a segment that is written after the trim, and records that were trimmed before any checkpoint had them.
+
+A trim therefore copies between one and about five segments, at the pace of a state transfer. A retention that trims at every checkpoint of 256 MiB should write about
+a sixth more. That is an estimate, and was not measured.
+
+The first version copied the first segments of every log, because the plain log deletes the history before op 1 at each checkpoint.
 
 ## The subscription
 

@@ -34,6 +34,11 @@ pub(crate) fn format_map_name(segment_name: &str) -> String {
     format!("{segment_name}.map")
 }
 
+/// Returns the name of the incomplete file that is to replace the links and the map.
+pub(crate) fn format_copy_name(segment_name: &str) -> String {
+    format!("{segment_name}.copy")
+}
+
 /// The links of a segment are numbered from 0, without gaps.
 pub(crate) fn format_link_name(segment_name: &str, link_index: usize) -> String {
     format!("{segment_name}.log-{link_index}")
@@ -214,21 +219,33 @@ impl MapReader<'_> {
         Ok(())
     }
 
+    fn read_record(&mut self, part_index: usize) -> Result<Vec<u8>, StorageError> {
+        let mut record = Vec::new();
+        self.read_map(part_index..part_index + 1, &mut record)?;
+        if let Ok((header, _)) = PartHeader::read_from_prefix(&record) {
+            let (size, next_block) = (header.size as usize, header.next_block as usize);
+            if (BLOCK_SIZE + 1..=MAX_RECORD_SIZE).contains(&size) {
+                self.read_map(next_block..next_block + (size - 1) / BLOCK_SIZE, &mut record)?;
+            }
+        }
+        Ok(record)
+    }
+
+    /// Returns the offset of the first piece in the first linked file, or `u64::MAX` if the first part does not show it.
+    pub(crate) fn read_link_offset(&mut self) -> Result<u64, StorageError> {
+        let record = self.read_record(0)?;
+        let piece = split_record(&record).and_then(|(_, pieces, _)| pieces.first());
+        let piece = piece.filter(|piece| { piece.link_index } == 0);
+        Ok(piece.map_or(u64::MAX, |piece| piece.log_offset.into()))
+    }
+
     fn read_part(
         &mut self,
         part_index: usize,
         mut output: OutputBlocks<'_>,
     ) -> Result<(), StorageError> {
-        let mut record = Vec::new();
-        self.read_map(part_index..part_index + 1, &mut record)?;
-        let Ok((header, _)) = PartHeader::read_from_prefix(&record) else { return Ok(()) };
-        let (size, next_block) = (header.size as usize, header.next_block as usize);
-        if (BLOCK_SIZE + 1..=MAX_RECORD_SIZE).contains(&size) {
-            self.read_map(next_block..next_block + (size - 1) / BLOCK_SIZE, &mut record)?;
-        }
-        let Some((checksums, pieces, mut literals)) = split_record(header, &record) else {
-            return Ok(());
-        };
+        let record = self.read_record(part_index)?;
+        let Some((checksums, pieces, mut literals)) = split_record(&record) else { return Ok(()) };
 
         let checksums = checksums.iter().skip(output.start / PAYLOAD_SIZE);
         for (block, checksum) in output.bytes.chunks_mut(BLOCK_SIZE).zip(checksums) {
@@ -290,7 +307,8 @@ impl MapReader<'_> {
 /// The checksums, the pieces and the literals of a record.
 type RecordFields<'a> = (&'a [[u8; CHECKSUM_SIZE]], &'a [Piece], &'a [u8]);
 
-fn split_record(header: PartHeader, record: &[u8]) -> Option<RecordFields<'_>> {
+fn split_record(record: &[u8]) -> Option<RecordFields<'_>> {
+    let (header, _) = PartHeader::read_from_prefix(record).ok()?;
     let fields = record.get(size_of::<PartHeader>()..header.size as usize)?;
     let (checksums, fields) =
         FromBytes::ref_from_prefix_with_elems(fields, header.block_count as usize).ok()?;

@@ -14,7 +14,7 @@ use crate::checkpoint::CheckpointError;
 const PROBED_FILE_COUNT: usize = 4;
 
 impl HistoryWorker {
-    pub(super) const LOCAL_TASKS: [Task; 12] = [
+    pub(super) const LOCAL_TASKS: [Task; 13] = [
         Self::adopt_root,
         Self::apply_deletion,
         Self::divide_budget,
@@ -26,6 +26,7 @@ impl HistoryWorker {
         Self::repair_segment,
         Self::copy_older_segment,
         Self::check_copy,
+        Self::unlink_deleted_records,
         Self::scrub_segment,
     ];
 
@@ -234,6 +235,46 @@ impl HistoryWorker {
             }
         }
         Ok(StepOutcome::Progressed)
+    }
+
+    /// Copies the first segments after a deletion if they link a file of the log that may start with deleted records.
+    fn unlink_deleted_records(&mut self, step: &mut Step<'_>) -> TaskResult {
+        let (start, deleted_stamp) = {
+            let inventory = &self.store.lock_state().inventory;
+            (inventory.start, inventory.deleted_stamp.max(inventory.adopted_stamp))
+        };
+        // A deletion before op 1 removes nothing. Any other can remove records that no segment has had.
+        if deleted_stamp <= 1 && start.number == 0 {
+            return Ok(StepOutcome::Idle);
+        }
+        let deletion = (step.generation, deleted_stamp);
+        let cursor = self.link_cursor.filter(|&(other, _)| other == deletion);
+        let first_number = cursor.map_or(start.number, |(_, number)| number);
+        let end = step.command.root.get_end().number.min(start.number + MAX_PROBED_COUNT as u64);
+        for number in first_number..end {
+            if let Some(link_offset) = self.store.files.find_link_offset(number)? {
+                let Some(entry) = step.history.find_segment(number)? else { break };
+                // If that file has a deleted record, it also has all retained ones before this segment. The
+                // margin covers the checksums and the padding of their segments.
+                let retained_size = entry.range.start.offset.saturating_sub(start.offset);
+                if link_offset < retained_size - retained_size / 8 {
+                    self.link_cursor = Some((deletion, u64::MAX));
+                    break;
+                }
+                {
+                    let state = self.store.lock_state();
+                    if state.damaged.contains(&number) || !state.inventory.is_local(number) {
+                        break;
+                    }
+                }
+                self.store
+                    .copy_linked_segment(entry.id, step.pace)?
+                    .for_each(&mut *step.pace_deletion);
+                return Ok(StepOutcome::Progressed);
+            }
+            self.link_cursor = Some((deletion, number + 1));
+        }
+        Ok(StepOutcome::Idle)
     }
 
     /// Returns whether the file of segment `number` is retained, and then moves the deletion past it.

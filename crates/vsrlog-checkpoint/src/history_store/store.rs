@@ -75,6 +75,23 @@ pub trait SegmentFiles: Send + Sync {
         Ok(false)
     }
 
+    /// Returns how many bytes precede the content of segment `number` in the files that it links, or `None` if it links none.
+    fn find_link_offset(&self, number: u64) -> Result<Option<u64>, CheckpointError> {
+        let _ = number;
+        Ok(None)
+    }
+
+    /// Replaces the links of segment `id` with a file of the consecutive `parts`, and returns the space of the links. After
+    /// a crash or an error, the segment is readable. It keeps its links if `parts` are too few, or if it is written meanwhile.
+    fn replace_links(
+        &self,
+        id: SegmentId,
+        parts: &mut dyn Iterator<Item = Result<Vec<u8>, CheckpointError>>,
+    ) -> Result<SpaceRelease, CheckpointError> {
+        let _ = (id, parts);
+        Ok(Box::new(std::iter::empty()))
+    }
+
     /// Returns the size of file `number` on the disk, or zero if it is missing.
     fn get_size(&self, number: u64) -> Result<u64, CheckpointError>;
 
@@ -308,6 +325,20 @@ impl TieredStore {
             record_damage(&mut state.damaged, id.number);
         }
         Ok(())
+    }
+
+    /// Replaces the links of segment `id` with a copy, unless a block is invalid. Returns the space of the links.
+    pub fn copy_linked_segment(
+        &self,
+        id: SegmentId,
+        pace: PaceFn<'_>,
+    ) -> Result<SpaceRelease, CheckpointError> {
+        let mut parts = BlockRange::cover_segment(id).iter_parts().map_while(|part| {
+            pace(part.get_size());
+            let result = self.read_file(&part);
+            result.map(|(bytes, invalid)| invalid.is_empty().then_some(bytes)).transpose()
+        });
+        self.files.replace_links(id, &mut parts)
     }
 
     /// Reads the file of segment `id`, and returns whether it has every block.

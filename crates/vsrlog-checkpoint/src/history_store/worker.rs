@@ -229,6 +229,8 @@ pub struct HistoryWorker {
     pub(super) next_probed_number: u64,
     /// This boot has looked for the files of the unlinked segments from this number on.
     pub(super) unprobed_end: u64,
+    /// The generation and the `deleted_stamp` of the inventory, and the first segment that may still link records below that.
+    pub(super) link_cursor: Option<((u64, u64), u64)>,
     /// The last `peer_damaged_object_end` that needs no further read.
     pub(super) checked_damage_end: u64,
     /// Whether the archive has had its marker at some time since the start of this process.
@@ -253,6 +255,7 @@ impl HistoryWorker {
             plan: None,
             next_probed_number: 0,
             unprobed_end: u64::MAX,
+            link_cursor: None,
             checked_damage_end: 0,
             has_seen_marker: false,
         }

@@ -287,6 +287,66 @@ fn power_loss_at_any_point_keeps_a_finished_segment_and_leaves_no_file_after_a_d
     }
 }
 
+fn copy_segment(fixture: &Fixture, id: SegmentId) -> Result<(), CheckpointError> {
+    let (chunks, segments) = (fixture.storage.chunks.clone(), fixture.storage.segments.clone());
+    TieredStore::open(chunks, segments, None)?.copy_linked_segment(id, &mut drop).map(drop)
+}
+
+#[test]
+fn power_loss_at_any_point_of_a_copy_keeps_the_segment_and_leaks_no_file() {
+    let (mut linked_fixture, id, content) = prepare_segment();
+    write_segment(&linked_fixture, id, &content).unwrap();
+    overwrite_log(&mut linked_fixture).unwrap();
+    for operation_count in 0.. {
+        let mut fixture = linked_fixture.open_copy(MemoryDisk::clone(&linked_fixture.disk));
+        fixture.disk.set_seed(operation_count);
+        fixture.disk.schedule_power_loss(operation_count);
+        let is_finished = copy_segment(&fixture, id).is_ok();
+        fixture.restart_storage();
+        assert!(read_segment(&fixture, id).unwrap() == content, "{operation_count} operations");
+
+        let deleting_fixture = fixture.open_copy(MemoryDisk::clone(&fixture.disk));
+        deleting_fixture.storage.segments.delete_segment(0).unwrap();
+        assert_eq!(list_history_files(&deleting_fixture.disk), [""; 0]);
+
+        if fixture.storage.segments.find_link_offset(0).unwrap().is_some() {
+            assert!(!is_finished);
+            copy_segment(&fixture, id).unwrap();
+        }
+        assert_eq!(list_history_files(&fixture.disk), [""]);
+        assert!(read_segment(&fixture, id).unwrap() == content, "{operation_count} operations");
+        if is_finished {
+            return assert!(operation_count > 15);
+        }
+    }
+}
+
+#[test]
+fn segment_keeps_its_links_if_it_is_damaged_or_written_or_the_disk_is_full() {
+    let (linked_fixture, id, content) = prepare_segment();
+    write_segment(&linked_fixture, id, &content).unwrap();
+    let (expected, object) = (list_history_files(&linked_fixture.disk), id.encode_object(&content));
+    let open_fixture = || linked_fixture.open_copy(MemoryDisk::clone(&linked_fixture.disk));
+
+    let fixture = open_fixture();
+    fixture.disk.mark_unreadable(&(format_history_file_name(0) + ".log-1"), 100);
+    copy_segment(&fixture, id).unwrap();
+    assert_eq!(list_history_files(&fixture.disk), expected);
+
+    let fixture = open_fixture();
+    fixture.disk.set_capacity(fixture.disk.count_used_bytes() + (1 << 20));
+    assert_eq!(copy_segment(&fixture, id), Err(CheckpointError::DiskFull));
+    assert_eq!(list_history_files(&fixture.disk), expected);
+
+    let fixture = open_fixture();
+    let segments = &fixture.storage.segments;
+    let read_after_write =
+        || segments.write_blocks(0, 0, &[1; BLOCK_SIZE]).map(|()| object.to_vec());
+    drop(segments.replace_links(id, &mut std::iter::once_with(read_after_write)).unwrap());
+    assert_eq!(list_history_files(&fixture.disk)[1..], expected);
+    assert_eq!(segments.read_blocks(0, 0..1).unwrap(), [1; BLOCK_SIZE]);
+}
+
 #[test]
 fn damage_to_the_map_or_a_linked_file_is_repaired_from_a_peer() {
     let (mut peer_fixture, id, content) = prepare_segment();

@@ -1,6 +1,9 @@
 //! Appends and subscriptions of the plain log.
 
+use std::ffi::OsString;
+use std::fs::DirEntry;
 use std::ops::Range;
+use std::path::Path;
 use std::time::Duration;
 
 use vsrlog::testing::TestCluster;
@@ -8,6 +11,7 @@ use vsrlog::{
     CallError, ClientError, Execution, LogClient, OpNumber, PlainLog, Position, ReplicaId,
     Retention, Subscription, Wait,
 };
+use vsrlog_storage::format_history_file_name;
 
 use crate::fixture::{RequestCounter, wait_until};
 
@@ -280,7 +284,7 @@ async fn large_appends_share_the_files_of_the_log_and_survive_its_trimming() {
     append_large_records(&log, 12_000..32_000).await;
     for (id, replica) in cluster.iter_replicas() {
         wait_until("the log is trimmed", || replica.get_status().trimmed_op >= position.op).await;
-        let path = cluster.get_data_directory(id).join(vsrlog_storage::format_history_file_name(0));
+        let path = cluster.get_data_directory(id).join(format_history_file_name(0));
         assert!(path.with_extension("log-0").exists() && !path.exists(), "replica {id} has a copy");
     }
 
@@ -306,4 +310,47 @@ async fn large_appends_share_the_files_of_the_log_and_survive_its_trimming() {
         cluster.start_replica(ReplicaId(id)).unwrap();
         cluster.wait_until_ready().unwrap();
     }
+}
+
+/// Returns the names of the history's files in `directory` that have the large record `number`.
+fn find_record_files(directory: &Path, number: u64) -> Vec<OsString> {
+    let pattern = &create_large_record(number)[..64];
+    // A concurrent deletion can remove a listed file.
+    let has_record = |entry: &DirEntry| {
+        let bytes = std::fs::read(entry.path()).unwrap_or_default();
+        bytes.chunks(256).any(|chunk| chunk.windows(64).take(8).any(|window| window == pattern))
+    };
+    let entries = std::fs::read_dir(directory).unwrap().map(Result::unwrap);
+    entries.filter(has_record).map(|entry| entry.file_name()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn trim_removes_records_from_the_log_files_that_later_segments_link() {
+    let mut cluster = TestCluster::create(1, PlainLog::default).unwrap();
+    let storage = &mut cluster.get_config_mut().storage;
+    (storage.log_retention_mib, storage.segment_size_mib) = (0, 24);
+    (storage.checkpoint_interval_mib, storage.checkpoint_rate_mib_s) = (Some(1_024), 1_024);
+    cluster.start_stopped_replicas().unwrap();
+    let operator = cluster.connect_operator().await.unwrap();
+    let (log, replica) = (LogClient::new(operator.clone()), cluster.get_replica(ReplicaId(0)));
+    let first_op = append_large_records(&log, 0..20_000).await.op + 1;
+    let op = append_large_records(&log, 20_000..48_000).await.op;
+    operator.request_checkpoint().await.unwrap();
+    wait_until("a checkpoint is saved", || replica.get_status().checkpoint.head.op >= op).await;
+    let path = cluster.get_data_directory(ReplicaId(0)).join(format_history_file_name(0));
+    let directory = path.parent().unwrap();
+    // A segment has about 15,600 records, and a file of the log 23,000.
+    let names = find_record_files(directory, 14_000);
+    assert_eq!(names.len(), 2, "segments 0 and 1 must link the record's file: {names:?}");
+
+    log.trim(first_op).await.unwrap();
+    operator.request_checkpoint().await.unwrap();
+
+    receive_large_records(&mut log.subscribe(first_op), 20_000..48_000).await;
+    wait_until("no file has the record", || find_record_files(directory, 14_000).is_empty()).await;
+    cluster.stop_all_replicas().unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    receive_large_records(&mut log.subscribe(first_op), 20_000..48_000).await;
+    let path = path.with_file_name("000000000002");
+    assert!(path.with_extension("map").exists(), "segment 2 has no trimmed record, and is copied");
 }
