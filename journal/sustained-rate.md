@@ -46,6 +46,43 @@ The rate alternated between 2,300,000 and 6,000,000 from one second to the next,
 
 In four pairs of runs, the whole checkpoint took 205 to 229 ns with the first two changes, and 200 to 247 without.
 
+## A second pass over the checkpoint
+
+These changes keep every byte. `peak_benchmark` printed the same digests of replies and checkpoints with `peak`'s batches, with irregular ones and large amounts, with holds and references, and with
+batches of three. No machine had instruction counters, so the figures are samples of `perf`. *Busy* is `peak_benchmark` on a loaded machine, with two builds at the same time. *Dedicated* is one run of
+each build with three replicas, in which threads without a change differed by 5 to 20%.
+
+| Change | Busy (ns) | Dedicated (ns) |
+|---|---|---|
+| Columns are multiplied into words of 64 bits, instead of being shifted into words of 56 | The journal's packing: 36.7 to 33.4 in one pair, and 31.6 to 32.3 in another. The loop copied each row to the stack. | |
+| The same, unrolled | 31.8 to 27.2. The narrow rows of the indexes gained nothing. | 41 to 30; the narrow rows 19 to 23 |
+| One pass counts the postings of both the account index and the totals | About 3, by difference | Not separable from the next |
+| Scans of the records prefetch 64 ahead | The whole checkpoint: 160 to 157, which is within the noise | The folds 46 to 32, and the closures 85 to 92 |
+| All three | The whole checkpoint in user mode: 175 and 173 before; 166, 160 and 157 after | 325 to 317, while the unchanged workers went from 198 to 212 |
+| The crate compiled for x86-64-v3 (not kept) | 185 to 178, while the workers went from 100 to 96. The search for each column's range was not vectorized. | |
+
+**The sustained rate did not change measurably.** The checkpoint gains 10 to 25 ns of 1,040. These runs have their files in memory, 40 million accounts and verified answers. Each is a single run.
+
+| Load | Served | p50, p99 (ms) | Steal (cores) | Note |
+|---|---|---|---|---|
+| Three replicas, 8,000,000 offered, before | 5,780,000 | 616, 11,551 | 0.6 | 1,037 ns, 83 bytes |
+| The same, after | 5,840,000 | 496, 9,167 | 0.3 | 1,053 ns, 79 bytes. The bytes depend on which checkpoints fall into the window. |
+| Three replicas, 20% holds and 30% references, 4,000,000 offered for 6 s | 1,800,000 | 4,989, 9,855 | 0.05 | Not profiled |
+| `peak`, 20 s | The full rate | 25, 2,284 | 1.3 | |
+| `peak_failover`, 30 s | The full rate | 12, 4,743 | 1.2 | A gap of 21 ms, and catch-up in 10 s |
+
+An earlier build had a p99 of 26 ms in `peak`, with 0.35 cores of steal. These runs had no control, so they do not show whether the host or a change has caused the difference.
+
+| Part | Now (ns) | What remains |
+|---|---|---|
+| Checkpoint | 317 | Its roofline is 40. It still reads each record of 40 bytes six times, and sorts two postings for it twice. No function has more than 30 ns. One posting for both sorts is the largest known step. |
+| Workers | 212 | Half is account lookups. On the busy machine, half of those samples are on the prefetches of the tags, which wait for page walks. Only requests that name rows avoid them. |
+| Apply and its stages | 224 | Cache misses in the totals and the id index, and the handoffs between the threads |
+| Event loop, client threads and senders | 215 | 80 are in the kernel. |
+| Chunk and log writers | 73 | 40 are the kernel's, which here copies into the file system in memory. |
+
+The roofline of the whole is 140 ns and 27 bytes. Eight cores need about 900 ns for 8,000,000 transfers/s, which local changes of this size would reach only by the dozen. 400 ns and 60 bytes need other requests and another format of the indexes.
+
 ## What was not built
 
 | Candidate | Why |
@@ -56,5 +93,3 @@ In four pairs of runs, the whole checkpoint took 205 to 229 ns with the first tw
 | [Linking](write-once.md) the log's files into the journal | The journal shares no long run of bytes with a request. |
 | A compact table of busy accounts | It could save about 25 ns under Zipf load, by an estimate, and would cost uniform load. |
 | One posting for both the account index and the totals | It would save three passes over the records, or about 25 ns by an estimate. Amounts above 2^27 would double its memory. |
-
-A run with holds and references at 3,000,000 transfers/s has no result, because its verification outlasted the timeout of 100 s.

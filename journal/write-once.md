@@ -90,3 +90,17 @@ With records of 64 bytes, vsrlog had 3,380,000/s in one run of 4 s, and `ultima_
 
 **The subscription misses its goal of 1.5 GB/s.** The comparison read 720 to 760 MB/s from the disk and 965 MB/s from memory, where a profile had its own check of the records at about three
 quarters of a core. `examples/benchmark.rs` read 634 MB/s directly after its appends, with all replicas in its process. The limit of that run was not profiled, and the two changes were not timed separately.
+
+A later profile of that example, with the files in memory on a busy machine, found three stages of equal cost.
+
+| Stage | Processor time for each GB | Largest parts |
+|---|---|---|
+| The client's one thread | 0.85 s | The kernel 35%, AES-GCM 13%, copies 6%, the checksum 5% |
+| The replica's thread for that connection | 0.8 s | The kernel 40%, AES-GCM 11%, copies 11% |
+| The query threads, in parallel | 0.8 s | The kernel 50%, copies 12%, checksums 7% |
+
+The first two are serial, so at that cost one connection carries at most about 1.2 GB/s. Decryption, one copy and the checksum alone would allow about 4 GB/s. The rest is spread over the
+kernel and the handling of each packet. The goal therefore needs fetches from several replicas, with a client thread for each. That was not built.
+
+On a dedicated machine, single runs read 770 MiB/s from memory and 476 from the disk. With 15 fetches ahead instead of 7, they read 747 and 554. That was not kept, because it doubles the
+memory of each fast subscriber, and one run does not establish the gain.

@@ -1,12 +1,13 @@
 //! Packs rows of integers by frame of reference: each column stores its distance from the column's
 //! minimum in as few bits as its range needs. Rows have one size, so they can be read by index.
 
+use std::hint::select_unpredictable;
 use std::ops::{Range, RangeInclusive};
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 /// The bits that fit in a word beside those of an incomplete byte.
-const MAX_APPEND_WIDTH: u32 = 56;
+const MAX_LOAD_WIDTH: u32 = 56;
 
 /// The encoding of a sequence of rows, which begins with it.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -16,6 +17,15 @@ pub(in crate::ledger) struct Layout<const N: usize> {
     /// In bits.
     widths: [u8; N],
     row_count: u32,
+}
+
+/// Consecutive columns that are appended together.
+#[derive(Clone, Copy, Default)]
+struct PackedWord {
+    /// In bits. It is zero for a column that ends no word.
+    width: u32,
+    /// The sum of the shifted minimums, modulo 2^64.
+    base: u64,
 }
 
 /// The extreme values of each column.
@@ -173,9 +183,9 @@ impl<const N: usize> Layout<N> {
         ))
     }
 
-    /// Returns the offset in bits of each column in a row, if a row has at most [`MAX_APPEND_WIDTH`] bits.
+    /// Returns the offset in bits of each column in a row, if a row has at most [`MAX_LOAD_WIDTH`] bits.
     fn find_shifts(&self) -> Option<[u8; N]> {
-        (self.get_row_width() <= MAX_APPEND_WIDTH as usize)
+        (self.get_row_width() <= MAX_LOAD_WIDTH as usize)
             .then(|| std::array::from_fn(|column| { self.widths }[..column].iter().sum()))
     }
 
@@ -207,51 +217,66 @@ impl<const N: usize> Layout<N> {
         rows: impl Iterator<Item = [u64; N]>,
         bytes: &mut Vec<u8>,
     ) {
-        let Self { minimums, widths, .. } = *self;
         let end = bytes.len() + self.locate_rows(0..self.count_rows()).end;
         let (mut offset, mut pending_bits, mut pending_width) = (bytes.len(), 0, 0);
         // The pending bits are stored as 8 bytes each time, which needs no branch.
         bytes.resize(end + 8, 0);
         let output = &mut bytes[..];
-        let mut append_bits = |bits: u64, width: u32| {
-            pending_bits |= bits << pending_width;
-            pending_width += width;
+        let mut append_word = |sum: u64, word: PackedWord| {
+            let (bits, width) = (sum.wrapping_sub(word.base), pending_width + word.width);
+            let low_bits = pending_bits | bits << pending_width;
             *output[offset..].first_chunk_mut().expect("8 bytes are spare") =
-                u64::to_le_bytes(pending_bits);
-            offset += pending_width as usize / 8;
-            pending_bits >>= pending_width & !7;
-            pending_width %= 8;
+                u64::to_le_bytes(low_bits);
+            pending_bits =
+                select_unpredictable(width >= 64, bits >> 1 >> (63 - pending_width), low_bits);
+            (offset, pending_width) = (offset + width as usize / 64 * 8, width % 64);
         };
-        if let Some(shifts) = self.find_shifts() {
-            let row_width = self.get_row_width() as u32;
+        let (factors, words) = self.divide_row();
+        if words[..N - 1].iter().all(|word| word.width == 0) {
             for row in rows {
-                let mut bits = 0;
+                let mut sum = 0_u64;
                 for column in 0..N {
-                    bits |= (row[column] - minimums[column]) << shifts[column];
+                    sum = sum.wrapping_add(row[column].wrapping_mul(factors[column]));
                 }
-                append_bits(bits, row_width);
+                append_word(sum, words[N - 1]);
             }
-            return bytes.truncate(end);
-        }
-        for row in rows {
-            // Narrow columns are appended together. Every row takes the same branches.
-            let (mut bits, mut bit_count) = (0, 0);
-            for column in 0..N {
-                let (distance, width) = (row[column] - minimums[column], u32::from(widths[column]));
-                if bit_count + width > MAX_APPEND_WIDTH {
-                    append_bits(std::mem::take(&mut bits), std::mem::take(&mut bit_count));
-                }
-                if width > MAX_APPEND_WIDTH {
-                    append_bits(distance & ((1 << MAX_APPEND_WIDTH) - 1), MAX_APPEND_WIDTH);
-                    (bits, bit_count) = (distance >> MAX_APPEND_WIDTH, width - MAX_APPEND_WIDTH);
-                } else {
-                    bits |= distance << bit_count;
-                    bit_count += width;
-                }
+        } else {
+            for row in rows {
+                let mut sum = 0_u64;
+                visit_columns::<N>(
+                    #[inline(always)]
+                    |column| {
+                        sum = sum.wrapping_add(row[column].wrapping_mul(factors[column]));
+                        // Every row takes the same branches.
+                        if words[column].width > 0 {
+                            append_word(std::mem::take(&mut sum), words[column]);
+                        }
+                    },
+                );
             }
-            append_bits(bits, bit_count);
         }
+        output[offset..][..8].copy_from_slice(&pending_bits.to_le_bytes());
         bytes.truncate(end);
+    }
+
+    /// Divides the columns into words of up to 64 bits. Returns the factor that shifts each column to its position in its
+    /// word, and the word that ends with each column. A product takes fewer instructions than a variable shift.
+    #[inline(always)]
+    fn divide_row(&self) -> ([u64; N], [PackedWord; N]) {
+        let Self { minimums, widths, .. } = *self;
+        let (mut factors, mut words, mut word) =
+            ([0; N], [PackedWord::default(); N], PackedWord::default());
+        for column in 0..N {
+            let width = u32::from(widths[column]);
+            if word.width + width > u64::BITS {
+                words[column - 1] = std::mem::take(&mut word);
+            }
+            factors[column] = if width == 0 { 0 } else { 1 << word.width };
+            word.base = word.base.wrapping_add(minimums[column].wrapping_mul(factors[column]));
+            word.width += width;
+        }
+        words[N - 1] = word;
+        (factors, words)
     }
 
     /// Decodes the row at `index` of `rows`.
@@ -313,6 +338,16 @@ impl<const N: usize> Layout<N> {
         }
         row
     }
+}
+
+/// Calls `visit` with each index below `N`. The compiler does not unroll such a loop, and then copies each row to the stack.
+#[inline(always)]
+fn visit_columns<const N: usize>(mut visit: impl FnMut(usize)) {
+    macro_rules! visit_each {
+        ($($column:literal)*) => { $(if $column < N { visit($column) })* };
+    }
+    visit_each!(0 1 2 3 4 5 6 7 8 9 10 11);
+    (12..N).for_each(visit);
 }
 
 /// Reads up to 16 bytes as a little-endian integer.

@@ -2,8 +2,10 @@
 
 use std::sync::Mutex;
 
-use super::MAX_ENCODER_COUNT;
-use crate::ledger::history::RecordRange;
+use super::total_chunks::TotalPostings;
+use super::{GROUP_ACCOUNTS, MAX_ENCODER_COUNT};
+use crate::ledger::history::{RecordRange, TransferRecord};
+use crate::ledger::journal::IndexChanges;
 use crate::table::{map_in_parallel, prefetch};
 
 /// A smaller part of the records does not repay its thread.
@@ -16,6 +18,11 @@ const PREFETCH_DISTANCE: usize = 16;
 /// Derives *postings* from records. Each belongs to one group of accounts.
 pub(in crate::ledger) trait PostingSource: Sync {
     type Posting: Send;
+    /// The position of its count in [`PackedCounts`].
+    const COUNT_SHIFT: u32;
+
+    /// Returns how many postings each of the two accounts of `record` has.
+    fn count_side_postings(record: &TransferRecord) -> u32;
 
     /// Calls `visit` with the group and the value of each posting of `ranges`, which `offset` records precede.
     fn visit_postings(
@@ -26,25 +33,58 @@ pub(in crate::ledger) trait PostingSource: Sync {
     );
 }
 
-/// Sorts the postings of `records` by a stable counting sort into the buffer that `get_buffer` returns for their
-/// number, and returns the postings of each group.
+/// The records of a checkpoint in parts, and how many postings each part has for each group. One pass counts those of
+/// all sources.
+pub(in crate::ledger) struct PostingCounts<'a> {
+    /// The ranges of each part, and the number of records that precede them.
+    parts: Vec<(&'a [RecordRange], usize)>,
+    /// For each part and group, the counts of all sources.
+    part_counts: Vec<Vec<PackedCounts>>,
+    group_count: usize,
+}
+
+/// The count of the account index in the low half, and that of the totals in the high half. One addition updates both.
+type PackedCounts = u64;
+
+impl<'a> PostingCounts<'a> {
+    pub(super) fn count_postings(records: &'a [RecordRange], account_count: usize) -> Self {
+        let group_count = account_count.div_ceil(GROUP_ACCOUNTS);
+        let part_size = records.len().div_ceil(MAX_PART_COUNT).max(MIN_PART_RANGE_COUNT);
+        let parts = Vec::from_iter(records.chunks(part_size).scan(0, |offset, ranges| {
+            let end = *offset + ranges.iter().map(|range| range.indexes.len()).sum::<usize>();
+            Some((ranges, std::mem::replace(offset, end)))
+        }));
+        let part_counts = map_in_parallel::<MAX_ENCODER_COUNT, _>(parts.len(), |index| {
+            // A record without postings may have the row 0 although no account exists.
+            let mut counts = vec![0; group_count.max(1)];
+            for range in parts[index].0 {
+                for record in range.iter_records() {
+                    let increment = u64::from(IndexChanges::count_side_postings(&record))
+                        << IndexChanges::COUNT_SHIFT
+                        | u64::from(TotalPostings::count_side_postings(&record))
+                            << TotalPostings::COUNT_SHIFT;
+                    for row in record.rows {
+                        counts[row as usize / GROUP_ACCOUNTS] += increment;
+                    }
+                }
+            }
+            counts
+        });
+        Self { parts, part_counts, group_count }
+    }
+}
+
+/// Sorts the postings of the counted records by a stable counting sort into the buffer that `get_buffer` returns for
+/// their number, and returns the postings of each group.
 pub(in crate::ledger) fn group_postings<'a, S: PostingSource>(
     source: &S,
-    records: &[RecordRange],
-    group_count: usize,
+    &PostingCounts { ref parts, ref part_counts, group_count }: &PostingCounts<'_>,
     get_buffer: impl FnOnce(usize) -> &'a mut [S::Posting],
 ) -> Vec<&'a mut [S::Posting]> {
-    let part_size = records.len().div_ceil(MAX_PART_COUNT).max(MIN_PART_RANGE_COUNT);
-    let parts = Vec::from_iter(records.chunks(part_size).scan(0, |offset, ranges| {
-        let end = *offset + ranges.iter().map(|range| range.indexes.len()).sum::<usize>();
-        Some((ranges, std::mem::replace(offset, end)))
-    }));
-    let part_counts = map_in_parallel::<MAX_ENCODER_COUNT, _>(parts.len(), |index| {
-        let ((ranges, offset), mut counts) = (parts[index], vec![0_usize; group_count]);
-        source.visit_postings(ranges, offset, |group, _| counts[group] += 1);
-        counts
-    });
-
+    let select_count = |counts: &PackedCounts| (counts >> S::COUNT_SHIFT) as u32 as usize;
+    let part_counts = Vec::from_iter(
+        part_counts.iter().map(|counts| Vec::from_iter(counts.iter().map(select_count))),
+    );
     let mut buffer = get_buffer(part_counts.iter().flatten().sum());
     let mut groups = Vec::from_iter((0..group_count).map(|group| {
         let count = part_counts.iter().map(|counts| counts[group]).sum();
@@ -65,6 +105,7 @@ pub(in crate::ledger) fn group_postings<'a, S: PostingSource>(
             // There are more groups than the processor has prefetch streams.
             prefetch(std::ptr::from_ref(slot).wrapping_add(PREFETCH_DISTANCE));
         });
+        assert!(outputs.iter().all(|slots| slots.len() == 0), "a counted posting is missing");
     });
     groups
 }

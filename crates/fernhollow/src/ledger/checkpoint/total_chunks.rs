@@ -11,8 +11,8 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::packing::Layout;
 use super::runs::{ChunkKind, Group, select_first_merged_run};
-use super::{MAX_ENCODER_COUNT, PostingSource, build_format_error, group_postings};
-use crate::ledger::history::RecordRange;
+use super::{MAX_ENCODER_COUNT, PostingCounts, PostingSource, build_format_error, group_postings};
+use crate::ledger::history::{RecordRange, TransferRecord};
 use crate::table::{Column, prefetch, run_pipeline};
 
 pub(in crate::ledger) const GROUP_ACCOUNTS: usize = 1 << 18;
@@ -33,7 +33,7 @@ type IncrementLayout = Layout<3>;
 /// its group, whether it is the second posting of a large amount, and its part of the amount.
 #[derive(Clone, Copy, FromBytes, IntoBytes)]
 #[repr(transparent)]
-struct Posting(u64);
+pub(super) struct Posting(u64);
 
 impl Posting {
     const NUMBER_BITS: u32 = GROUP_TOTALS.ilog2();
@@ -105,18 +105,17 @@ impl TotalWriter {
     pub(super) fn write_totals(
         &mut self,
         writer: &mut CheckpointWriter<'_>,
-        records: &[RecordRange],
+        records: &PostingCounts<'_>,
         account_count: usize,
         checkpoint_count: u64,
         whole_groups: &[usize],
         keep_run: impl Fn(&mut CheckpointWriter<'_>, usize, &[u8]) -> Result<(), CheckpointError>,
     ) -> Result<(), CheckpointError> {
         let previous = writer.get_previous();
-        let (group_count, mut groups) = (account_count.div_ceil(GROUP_ACCOUNTS), Vec::new());
+        let mut groups = Vec::new();
         self.postings.clear_rows();
-        let group_postings = group_postings(&TotalPostings, records, group_count, |count| {
-            self.postings.append_rows(count)
-        });
+        let group_postings =
+            group_postings(&TotalPostings, records, |count| self.postings.append_rows(count));
         for (index, postings) in group_postings.into_iter().enumerate() {
             let is_whole = whole_groups.contains(&index);
             if !postings.is_empty() || is_whole {
@@ -164,10 +163,18 @@ impl TotalWriter {
 }
 
 /// The postings of each side of each successful transfer.
-struct TotalPostings;
+pub(super) struct TotalPostings;
 
 impl PostingSource for TotalPostings {
     type Posting = Posting;
+    const COUNT_SHIFT: u32 = u32::BITS;
+
+    #[inline(always)]
+    fn count_side_postings(record: &TransferRecord) -> u32 {
+        let mut count = 0;
+        Posting::split_amount(0, record.amount, |_| count += u32::from(record.has_posted()));
+        count
+    }
 
     #[inline(always)]
     fn visit_postings(

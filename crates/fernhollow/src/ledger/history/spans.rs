@@ -46,7 +46,7 @@ impl Span<'_> {
     #[inline(always)]
     fn iter_parts(&self) -> impl Iterator<Item = Self> {
         let Self { page, indexes: Range { mut start, end }, mut offset, .. } = *self;
-        let get_time_ms = move |index: u16| get_id_time_ms(page.get_id(index.into()));
+        let get_time_ms = move |index: u16| get_id_time_ms(page.scan_id(index.into()));
         std::iter::from_fn(move || {
             let id_time_ms = (start < end).then(|| get_time_ms(start))?;
             let part_end = (start + 1..end).find(|&index| get_time_ms(index) != id_time_ms);
