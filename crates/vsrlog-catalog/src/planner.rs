@@ -17,10 +17,16 @@ use crate::traffic::Traffic;
 const MAX_REQUEST_COUNT: usize = 128;
 /// The number of groups that form on a node at a time.
 const MAX_FORMING_COUNT: usize = 64;
+/// Pending groups are placed in a random order within each range of this many generations.
+const SHUFFLED_GENERATION_COUNT: u64 = 1_024;
 /// The number of replicas that a node copies at a time.
 const MAX_INCOMING_COUNT: usize = 4;
 /// A formation whose nodes all run can still be stuck, as when they cannot reach each other.
 const FORMATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+fn derive_group_id(generation: u64, nonce: u128) -> ClusterId {
+    ClusterId(Checksum::compute_salted(generation, &nonce.to_le_bytes()).0)
+}
 
 struct Planner<'a> {
     catalog: &'a Catalog,
@@ -77,7 +83,13 @@ impl Planner<'_> {
                 .for_each(|member| *forming_counts.entry(member.node).or_default() += 1);
         }
         let mut pending_groups: Vec<_> = self.catalog.pending_groups.iter().collect();
-        pending_groups.sort_by_key(|(_, pending)| pending.generation);
+        // The sets of nodes take turns, so in the order of creation every nth group would share one (`journal/scaling.md`).
+        pending_groups.sort_by_cached_key(|(_, pending)| {
+            (
+                pending.generation / SHUFFLED_GENERATION_COUNT,
+                derive_group_id(pending.generation, nonce),
+            )
+        });
         for (name, pending) in pending_groups {
             let has_room = |node| self.traffic.has_room(node, node, 0.0);
             let Ok(nodes) = self.placement.select_nodes(&pending.specification, has_room) else {
@@ -101,7 +113,7 @@ impl Planner<'_> {
             self.requests.push(Request::PlaceGroup {
                 name: name.clone(),
                 generation,
-                group_id: ClusterId(Checksum::compute_salted(generation, &nonce.to_le_bytes()).0),
+                group_id: derive_group_id(generation, nonce),
                 members: (0..).map(ReplicaId).zip(nodes).collect(),
                 preferred_primary,
             });

@@ -231,3 +231,24 @@ fn move_to_a_node_with_an_unconfirmed_tombstone_is_refused() {
     fixture.submit_request(Request::ConfirmDeletion { group_id, node, generation }).unwrap();
     assert_eq!(start_move(&mut fixture, 2, 4, 1), Ok(()));
 }
+
+#[test]
+fn groups_that_are_created_in_equal_batches_do_not_share_nodes_by_their_index() {
+    let mut fixture = Fixture::new();
+    (3..24).for_each(|node| fixture.report_node(node, |_| {}));
+    let mut first_nodes = std::collections::BTreeSet::new();
+    for batch in 0..8 {
+        for index in 0..24 {
+            fixture.submit_request(create_request(&format!("{index}/{batch}"), "log", 1)).unwrap();
+        }
+        let query = Query::PlanChanges { replacement_timeout: Duration::MAX, nonce: batch };
+        let Answer::Plan(requests) = fixture.catalog.execute_query(query) else { panic!() };
+        for request in requests {
+            if let Request::PlaceGroup { name, members, .. } = &request {
+                first_nodes.extend(name.starts_with("0/").then_some(members[0].1));
+                fixture.submit_request(request).unwrap();
+            }
+        }
+    }
+    assert!(first_nodes.len() > 4, "{first_nodes:?}");
+}
