@@ -7,6 +7,7 @@ keep its rate while it loses a zone and gains a node?
 **Answer: the acknowledged throughput grows 6.7 to 7.5 times, but the sustained throughput does not reach 6.4 times.** At the same offered rate for each node, 48 nodes acknowledged that multiple of what six did, in four runs on three sets of machines.
 The busiest groups then fell behind, by a minute in three of the runs. The best run sustained 6,350,000 transfers/s against at least 1,020,000, which is at most 6.2 times, and the others did not sustain their warm-up.
 The deployment keeps its rate without a zone, and loses 8% of it for 10 s when the zone returns.
+[Two causes of the backlog](#why-a-busy-group-fell-behind) have since been found and fixed.
 
 ## Method
 
@@ -69,7 +70,7 @@ so the deployment reaches a seventh of that limit. Over the whole run, the media
    After the load, a node with 21 peers then sent as many packets as one with 11 had before.
 3. **A busy group on saturated nodes.** It gets about the same share as its neighbors, so it falls behind, and [the balancer](load-balancing.md#what-remains) does not see its demand. Its move then takes 20 to 40 s.
    Why it falls so far behind is not known. In the third set it did so at 74,000 transfers/s, on nodes with idle time and without a move or a view change. After the load it caught up at only 30,000 to 250,000/s, against about 500,000/s with the first build.
-   The shared caches are one suspect, but on one machine such a group sustained 300,000/s with and without them. That test had no backlog. **Start here:** trace one group with a backlog beside a starved member.
+   The shared caches are one suspect, but on one machine such a group sustained 300,000/s with and without them. That test had no backlog.
 
 ## The loss of a zone, and an added node
 
@@ -87,3 +88,60 @@ The return costs more than the loss, because the restarted nodes copy their logs
 100 processes ran on the 48 machines, with 2,000 ledgers of 1,000 accounts. The catalog placed each group once, and creating and loading all of them took 56 s, against 10 s for 768 larger ones on 48 nodes. They were then offered 800,000 transfers/s for 30 s,
 which saturated the machines. The first client process ended with 78 requests waiting, and no node exited. **That run is not verified:** the machines were given back 55 s into the verification, and seven of the eight processes had then shown no progress for about 20 s.
 They probably waited for a lagging replica. The catalog's simulation also has 100 nodes, and [its limit](catalog.md#the-catalogs-limit) remains about 10,000 groups. That was not measured again with the loads in the heartbeats.
+
+## Why a busy group fell behind
+
+**The congestion controller took the delays of busy hosts for a queue.** Each period of ACKs that are over 5 ms late halves its window, and all of a group's bodies use one connection.
+
+Three node processes did not show the backlog on loopback. After a pause of 12 to 15 s they caught up at 300,000 to 700,000 transfers/s, also on a disk and beside a member that was stopped for two thirds of the time.
+It appeared behind a UDP relay that delayed each packet by 1 ms plus a random 0 to 8 ms, in order and without loss. Eight ledgers were offered 500,000 transfers/s for 15 s, 84% of that to the first, on a machine with a load average of 70 to 330. Each figure is one verified run.
+
+| Build | Acknowledged (thousand transfers/s) | p99 (ms) |
+|---|---|---|
+| Before. After the load, the first run caught up at 49,000 to 126,000/s, as on the separate machines. | 322, 367 | 25,723, 17,318 |
+| Before, with Cubic | 473 | 1,495 |
+| A node's connections no longer get [equal shares of its uplink](saturated-uplinks.md), because they carry different groups | 461 | 1,619 |
+| Five times the target delays, on all connections to a node | 495 | 144 |
+| **Both** | 496, 496 | 166, 107 |
+
+The controller's model has the same collapse on a link of 300 MB/s. It has no hosts, so these figures are exact:
+
+| Target delay | MB/s with up to 4, 8, 16 and 32 ms of jitter in each direction | Queue of 1, 2 and 8 flows that saturate 100 Mbit/s (ms) |
+|---|---|---|
+| 5 ms, as in a cluster | 201, 12, 2.6, 1.3 | 4, 4, 56 |
+| 15 ms | 300, 284, 28, 3.8 | 11, 12, 113 |
+| **25 ms** | 300, 284, 171, 9.2 | 18, 19, 140 |
+| 50 ms | 300, 284, 171, 82 | 36, 37, 179 |
+
+So the change only moves the limit, and it lengthens the queue of a saturated link, which can cause a wrong suspicion of a node. A controller that measures the jitter was not built. A single cluster keeps 5 ms, and
+[its starved replicas](six-machines.md) may well have the same collapse.
+
+**Question.** The relay is a guess at what the tunnels of saturated machines do. Do 48 nodes now sustain 6.4 times the rate of six, and does the backlog return on the same machines with the previous targets?
+
+**Answer: the backlog of a minute had a second cause, and is gone. 6.4 times is still not shown.** These runs used a fourth set of machines, in the order of the table. The previous targets were not run there, so the gain of the controller on separate machines is not measured.
+
+| Run | Result |
+|---|---|
+| 48 nodes, with the new targets, from 4,000,000/s up | The busiest groups fell behind from the first second. A timeout ended the verification. |
+| The same at a constant 4,000,000/s, with the status of those groups | **21 of the 24 busiest groups were on the same three nodes.** Those had no idle time, so the moves of the two busiest were unfinished after 30 s. |
+
+The placement takes the 16 sets of nodes in turn, and each client process creates 16 groups at a time, the busiest first. So every batch began at the same set. Six nodes have two sets, which hid that.
+Any user who creates groups in regular batches can meet it. The planner now shuffles the pending groups, and at most four of those 24 then shared a set. The earlier runs left no record of their placement, but had the same harness.
+Groups that are created one at a time still take the sets in turn.
+
+| Offered to 48 nodes, with both changes (thousand transfers/s) | 3,180 | 5,053 | 6,776 | 7,430 | 8,339 |
+|---|---|---|---|---|---|
+| Acknowledged | 3,188 | 5,017 | 6,618 | 7,284 | 8,097 |
+| Share of the offer | 100% | 99.3% | 97.7% | 98.0% | 97.1% |
+| p50 and p99 of the median second (ms) | 35, 1,202 | 55, 1,406 | 124, 2,247 | 187, 4,577 | 262, 5,089 |
+
+| Offered to six nodes, before the shuffle: the mean of eight deployments, in two runs | 406 | 617 | 883 | 1,042 | 1,128 | 1,237 |
+|---|---|---|---|---|---|---|
+| Acknowledged | 406 | 612 | 874 | 1,025 | 1,120 | 1,229 |
+| p50 and p99 (ms) | 19, 65 | 32, 105 | 69, 299 | 116, 515 | 94, 495 | 127, 811 |
+
+All answers of these three runs were verified, 404,871,251 transfers in the large one. No request failed, and the longest wait was 7.5 s. The 48 nodes acknowledged 6.6 times the highest rate of six. **By the rule of 98%, they sustained only 4.1 times that rate,** because the third step
+missed it by 0.3 points, and six nodes were not offered more than they could sustain.
+
+What stands in the way is processor time. In the last two steps, a node had 0.03 idle cores: 0.65 in user code, 1.04 in the kernel, and 0.26 of steal time. The slowest groups were no longer the busiest (ranks 65, 348 and 60).
+The run began 248 moves, and each gives its nodes more peers, and therefore more packets.

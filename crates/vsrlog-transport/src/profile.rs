@@ -48,6 +48,8 @@ pub struct NetworkOptions {
     /// The size of the heartbeats that may wait for one connection, beyond which the oldest are dropped. The default of
     /// 4 KiB is for one group.
     pub heartbeat_buffer_size: usize,
+    /// Whether the peers are nodes with many groups. Their connections tolerate a longer delay before they slow down.
+    pub is_deployment: bool,
 }
 
 impl Default for NetworkOptions {
@@ -57,6 +59,7 @@ impl Default for NetworkOptions {
             congestion_control: CongestionControl::Delay,
             client_buffer_size: 64 * MIB,
             heartbeat_buffer_size: 4 * KIB,
+            is_deployment: false,
         }
     }
 }
@@ -149,6 +152,7 @@ impl Profile {
         let ack_delay = if is_dense { DENSE_ACK_DELAY } else { MAX_ACK_DELAY };
         let idle_timeout_ms = if self.is_between_replicas() { 5_000 } else { 60_000 };
         let delay = if self == Self::Bulk { DelayConfig::BULK } else { DelayConfig::INTERACTIVE };
+        let delay = if options.is_deployment { delay.to_node_config() } else { delay };
         let congestion = CongestionConfig { algorithm: options.congestion_control, delay };
         // Each traffic class needs a second stream to replace a rejected one.
         let stream_count: u32 =

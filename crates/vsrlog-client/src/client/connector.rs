@@ -134,6 +134,7 @@ impl Connector {
         // A group may move to a node with any kind of address.
         transport_config.has_host_names = peers.has_host_names() || config.group_name.is_some();
         config.network.apply_to(&mut transport_config.network);
+        transport_config.network.is_deployment = config.group_name.is_some();
         Ok(Self {
             membership,
             peers,

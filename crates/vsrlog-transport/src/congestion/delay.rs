@@ -41,9 +41,12 @@ const MIN_ACK_SPACING: Duration = Duration::from_micros(500);
 /// A delay within the interactive target is a standing queue only after this long. Jitter would otherwise
 /// make repair slower than the live log on the same path. See `journal/bugs/repair-under-jitter.md`.
 const MIN_SHORT_QUEUE_DURATION: Duration = Duration::from_millis(100);
-/// A shorter delay after draining may be the queue of another connection with this controller, and
-/// two that took each other's queue for the base RTT would lengthen it in turn.
-const MIN_FOREIGN_DELAY: Duration = Duration::from_millis(10);
+/// A delay of less than this many interactive targets after draining may be the queue of another connection with this
+/// controller, and two that took each other's queue for the base RTT would lengthen it in turn.
+const FOREIGN_DELAY_FACTOR: u32 = 2;
+/// A busy node delays ACKs by the steps of its other groups, for longer than a cluster's target. Each such period would
+/// halve the window. See `journal/scaling.md`.
+const NODE_DELAY_FACTOR: u32 = 5;
 /// After this long, any remaining delay counts as foreign, as after a change of the route.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -66,14 +69,31 @@ const MAX_BATCH_BYTES: u64 = 64 << 10;
 pub(crate) struct DelayConfig {
     initial_window: u64,
     target_delay: Duration,
+    /// The `target_delay` of the interactive connections on the same path.
+    interactive_delay: Duration,
 }
 
 impl DelayConfig {
-    pub(crate) const INTERACTIVE: Self =
-        Self { initial_window: 2 << 20, target_delay: Duration::from_millis(5) };
+    pub(crate) const INTERACTIVE: Self = Self {
+        initial_window: 2 << 20,
+        target_delay: Duration::from_millis(5),
+        interactive_delay: Duration::from_millis(5),
+    };
     /// The lower target makes it yield to interactive connections on a shared link.
-    pub(crate) const BULK: Self =
-        Self { initial_window: 128 << 10, target_delay: Duration::from_millis(2) };
+    pub(crate) const BULK: Self = Self {
+        initial_window: 128 << 10,
+        target_delay: Duration::from_millis(2),
+        ..Self::INTERACTIVE
+    };
+
+    /// Returns the form for a connection to a node with many groups.
+    pub(crate) fn to_node_config(self) -> Self {
+        Self {
+            target_delay: self.target_delay * NODE_DELAY_FACTOR,
+            interactive_delay: self.interactive_delay * NODE_DELAY_FACTOR,
+            ..self
+        }
+    }
 }
 
 /// Consecutive ACKs that report a delay above the target.
@@ -211,7 +231,7 @@ impl DelayController {
             period.ack_count += 1;
         }
         // Only a controller with a lower target gets here with such a delay.
-        if rtt - self.base_rtt <= DelayConfig::INTERACTIVE.target_delay
+        if rtt - self.base_rtt <= self.config.interactive_delay
             && now < period.started_at + MIN_SHORT_QUEUE_DURATION
         {
             period.ack_count = 0;
@@ -222,7 +242,7 @@ impl DelayController {
         if let Some(Experiment::Delay { window }) = self.experiment {
             let min_rtt = period.min_rtt;
             self.period = None;
-            if min_rtt - self.base_rtt >= MIN_FOREIGN_DELAY
+            if min_rtt - self.base_rtt >= FOREIGN_DELAY_FACTOR * self.config.interactive_delay
                 || now >= self.changed_at + DRAIN_TIMEOUT
             {
                 self.base_rtt = min_rtt;

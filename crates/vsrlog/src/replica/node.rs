@@ -341,6 +341,7 @@ fn bind_port(
     (transport_config.node_id, transport_config.has_host_names) = (Some(id), true);
     transport_config.state_machine = StateMachineName::new(PROGRAM_NAME);
     transport_config.network.heartbeat_buffer_size = HEARTBEAT_BUFFER_BYTES;
+    transport_config.network.is_deployment = true;
     let wakers: Vec<_> = (0..EVENT_LOOP_COUNT).map(|_| Waker::new()).collect::<Result<_, _>>()?;
     transport_config.node_boot_id = boot_secret.compute_boot_id();
     let (lifecycle, crash_signal) = (Arc::clone(lifecycle), Arc::clone(crash_signal));

@@ -262,3 +262,18 @@ fn share_of_the_uplink_replaces_the_window_up_to_four_times_its_size() {
         assert_eq!(controller.window(), expected);
     }
 }
+
+#[test]
+fn connections_of_a_node_keep_their_rate_under_the_jitter_of_a_busy_host() {
+    for config in [DelayConfig::INTERACTIVE, DelayConfig::BULK] {
+        let outcome = run_flows(Link { jitter_ms: 8.0, ..WIDE }, &[Some(config.to_node_config())]);
+        assert!(outcome.shares[0] > 0.8, "{outcome:?}");
+    }
+}
+
+#[test]
+fn connections_of_a_node_share_a_narrow_link_with_a_bounded_queue() {
+    let outcome = run_flows(NARROW, &[Some(DelayConfig::INTERACTIVE.to_node_config()); 2]);
+    assert!(outcome.shares.iter().all(|&share| share > 0.4), "{outcome:?}");
+    assert!(outcome.queue_ms < 25.0, "{outcome:?}");
+}
