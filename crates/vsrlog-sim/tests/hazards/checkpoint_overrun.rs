@@ -7,7 +7,9 @@ use vsrlog_format::entry::{ENTRY_HEADER_SIZE, EntryKind};
 use vsrlog_format::memory::{MemoryBudget, UNSAVED_BYTES_PER_ENTRY_BYTE};
 use vsrlog_format::operator::OperatorCommand;
 use vsrlog_format::types::View;
-use vsrlog_sim::{A, B, CallOptions, ClientId, ClientLocation, Cluster, MIN_PAYLOAD_SIZE, Stage};
+use vsrlog_sim::{
+    A, B, C, CallOptions, ClientId, ClientLocation, Cluster, MIN_PAYLOAD_SIZE, Stage,
+};
 
 use crate::script::*;
 
@@ -197,6 +199,38 @@ fn backup_with_an_unfinished_checkpoint_keeps_applying_for_a_quarter_of_the_inte
         let entries = cluster.get_committed_log().iter();
         assert_eq!(entries.filter(|entry| entry.kind == EntryKind::Checkpoint).count(), 2);
         assert!(count_longest_interval(&cluster) <= INTERVAL_ENTRY_COUNT * 5 / 4);
+    }
+}
+
+#[test]
+fn backup_with_an_unfinished_checkpoint_keeps_applying_while_a_restarted_peer_needs_another() {
+    for finishes_in_time in [true, false] {
+        let protocol =
+            ProtocolConfig { checks_replay: true, has_verified_logic: true, ..Default::default() };
+        let (mut cluster, client) = start_with_protocol(protocol);
+        cluster.stall_stage(B, Stage::Checkpoint);
+        cluster.send_operator_command(client, A, &OperatorCommand::TakeCheckpoint);
+        cluster.wait_until(|cluster| cluster.get_status(C).checkpoint.head.op.0 > 0);
+        cluster.commit_requests(client, 10);
+        cluster.kill_replica(C);
+        cluster.restart_replica(C);
+
+        cluster.run_for_timeouts(8);
+        cluster.commit_request(client);
+        cluster.run_for_timeouts(1);
+
+        assert_eq!(cluster.get_status(B).applied_op, cluster.get_status(A).commit);
+        assert!(!cluster.get_status(C).is_ready());
+        assert!(cluster.get_checkpoint_demand(B).is_requested);
+
+        let timeout = if finishes_in_time {
+            cluster.resume_stage(B, Stage::Checkpoint);
+            cluster.get_suspicion_timeout() * 4
+        } else {
+            cluster.get_options().protocol.get_health_timeout()
+        };
+        let is_ready = |cluster: &Cluster| cluster.get_status(C).is_ready();
+        assert!(cluster.run_until(timeout, is_ready), "{cluster}");
     }
 }
 

@@ -11,7 +11,8 @@
 //! waits at it, and a peer that has finished takes over. `journal/bounded-memory.md` has the figures.
 //!
 //! A backup stops applying at the entry until its own previous checkpoint is finished, and its clients wait meanwhile. So
-//! the primary also defers the entry for an entry point, by a bounded size (`journal/checkpoint-tail.md`).
+//! the primary also defers the entry for an entry point, by a bounded size (`journal/checkpoint-tail.md`). The entry that
+//! ends the replay of a restarted replica is deferred by a bounded time (`journal/failover.md`).
 //!
 //! A low load never reaches that distance, so the entry also follows the count of ops and the time. A
 //! request that a checkpoint covers is never replayed, and so no later binary can change its result.
@@ -237,7 +238,13 @@ impl StateManager {
                 schedule.uncaptured_bytes.max(self.count_uncaptured_bytes());
         }
         let (interval_bytes, max_overrun_bytes) = self.get_checkpoint_limits(context);
-        let is_urgent = self.is_checkpoint_awaited(context)
+        let is_awaited = self.is_checkpoint_awaited(context);
+        let is_deferred = is_awaited
+            && !schedule.is_paused
+            && context.get_now() - self.checkpoints.adopted_at
+                < context.config.get_health_timeout()
+            && is_entry_point_checkpointing(context, entry_points);
+        let is_urgent = is_awaited && !is_deferred
             || self.is_replay_too_long(context)
             || schedule.has_inherited_deletion && self.history.has_segments()
             || self.disk_space.find_space_refusal().is_some()
@@ -253,7 +260,8 @@ impl StateManager {
         };
         let is_due = schedule.is_requested || schedule.uncaptured_bytes >= due_bytes;
         let is_previous_finished = is_previous_captured && self.checkpoints.can_capture();
-        schedule.has_early_checkpoint = is_due && schedule.uncaptured_bytes < interval_bytes
+        schedule.has_early_checkpoint = (is_due || is_deferred)
+            && schedule.uncaptured_bytes < interval_bytes
             || schedule.has_early_checkpoint && !is_previous_finished;
         if is_due && is_previous_finished {
             return true;
