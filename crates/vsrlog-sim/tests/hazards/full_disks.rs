@@ -506,6 +506,25 @@ fn full_logs_of_the_backups_force_a_checkpoint() {
 }
 
 #[test]
+fn idle_cluster_does_not_fill_its_logs_behind_the_digest_of_its_last_checkpoint() {
+    let mut options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+    options.storage.max_log_size = 128 << 10;
+    (options.protocol.checks_replay, options.protocol.idle_checkpoint_interval_ms) = (true, 1_000);
+    let (mut cluster, client) = start_with_options(options);
+    cluster.close_client(client);
+
+    cluster.run_for(Duration::from_secs(90));
+
+    assert!(cluster.get_status(A).checkpoint.head.op.0 > 0, "{cluster}");
+    assert!(
+        cluster.iter_replicas().all(|replica| cluster.get_status(replica).is_ready()),
+        "{cluster}"
+    );
+    cluster.restart_client(client);
+    cluster.commit_request(client);
+}
+
+#[test]
 fn deletion_succeeds_after_a_refused_request_of_its_session() {
     let (mut cluster, client) = start_with_zones(&[0]);
     let deadline = cluster.get_time() + RECOVERY_TIMEOUT;

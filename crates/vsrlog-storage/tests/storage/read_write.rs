@@ -44,6 +44,25 @@ fn idle_log_is_written_twice_and_then_not_again() {
 }
 
 #[test]
+fn unchanged_state_is_written_without_extending_the_log() {
+    let mut fixture = Fixture::new(create_options());
+    fixture.append_entries(1, &[0]);
+    fixture.save_view(2);
+    fixture.run_idle_steps();
+    let log_size = fixture.storage.writer.get_log_size();
+    let operation_count = fixture.disk.get_operation_count();
+
+    for _ in 0..10 {
+        fixture.save_view(2);
+        fixture.run_idle_steps();
+    }
+
+    assert_eq!(fixture.disk.get_operation_count() - operation_count, 20);
+    assert_eq!(fixture.storage.writer.get_log_size(), log_size);
+    assert_eq!(fixture.restart_and_compare().durable_state.view.0, 2);
+}
+
+#[test]
 fn append_that_does_not_follow_the_log_is_refused() {
     let foreign_head = create_entries(LogHead::default(), 1, &[99]).get_head();
     for parent in [foreign_head, LogHead { op: OpNumber(5), ..foreign_head }] {
