@@ -116,6 +116,16 @@ The other seeds with admitted bytes are attributed to it by their message alone.
 |---|---|
 | 5129 | A sole voter lacks a block of its history, and two members are down. A standby that has reset its log cannot finish its transfer, although the driver expects progress. |
 
+Seeds 5,000 to 14,999 ran at `cc51f048`. Two failed, and neither on safety. Seed 5129 passes with its new schedule, so its cause remains unknown.
+
+| Seed | Cause | State |
+|---|---|---|
+| 9945 | Upgraded replicas refuse to save a checkpoint without a digest, and wait at the next one. The only replica with a later checkpoint waits for their results. | Open. It is [the wait of seed 1553](result-digests.md#what-failed) and of `break-final-4b`. |
+| 11748 | Each probe of an idle disk began a generation, whose seal took a block of the log, up to the end of the segment. The digest of the last checkpoint kept those blocks from being trimmed. The log became full, and no checkpoint was due, because a digest does not count toward one. | Fixed: an unchanged state begins no generation (`idle_cluster_does_not_fill_its_logs`). |
+
+A real replica had the second hang after 40 s, with a `max_log_size_mib` of 1 below a `segment_size_mib` of 4, and a probe every 150 ms. With equal sizes it did not.
+Such a log can still fill if hundreds of changes of the durable state follow a digest without any entry.
+
 ## Three seeds of release 0230f188
 
 These were replayed with that release. None lost an entry or gave a wrong answer.

@@ -121,3 +121,38 @@ too high, and prove no miss.** An event trace gave the phases, and commit `dfb7b
 | `replace_all`, 90 s | A gap of 24 ms, and a p99 of 23 ms against **10** | The last replacement outlasted the load. |
 
 `far_behind` was killed after 170 s, probably for lack of memory, with its files in memory beside another run. `loss_30_failover` did not finish in the available time, and `flapping_backup` and `corruption` did not run again.
+
+## The checkpoint after a restart
+
+A restarted replica ends its replay at a certified checkpoint, and asks the primary for one. The primary appended that entry as soon as its own previous checkpoint was finished.
+The [deferral for a slower entry point](checkpoint-tail.md) applied only at the end of an interval, so that entry point stopped applying, and its clients waited.
+A script shows it. That it caused the waits of 280 and 809 ms in `failover_crash`, which restarts a replica every 5 s, is an inference.
+
+| Option | Assessment |
+|---|---|
+| Exclude the waiting entry point | That exists, but costs a suspicion timeout, and does not apply if half of the replicas wait. |
+| Defer the entry by a size, like a regular one | Under a low load, one stalled checkpoint would keep the restarted replica from ever serving. |
+| **Defer it until the entry points have saved the previous checkpoint, for at most the health timeout** | Used. They are told meanwhile to write at full speed. The restarted replica votes as before, and can take clients up to 2 s later. |
+
+An entry point still waits between its save and its adoption of a checkpoint, which took 4 to 400 ms under single transfers.
+
+## Three scenarios at full size
+
+These are single verified runs of `cc51f048` with an event trace, without link-time optimization. Each had a dedicated 32-vCPU machine to itself, and its data in memory.
+
+| Scenario | Result | Steal (cores) | Missed bounds |
+|---|---|---|---|
+| `backlog_view_change` | A gap of 300 ms, no dropped op, and a p99 of 3.0 s | 0.41 | The gap of **200** |
+| `far_behind` | One transfer, catch-up in 59.9 s, no view change, p50 9.7 ms, p99 49.9 ms, and a maximum of 806 ms | 0.05 | The p99 of **10**, and one checkpoint during the transfer instead of **two** |
+| `loss_30_failover`, 30 s | A gap of 50 ms, a p99 of 72 ms, and catch-up in 3.9 s | 0.01 | None |
+
+- **`backlog_view_change` is limited by applying single transfers.** No new request is answered before the backlog is applied. On a busy machine, that took each apply thread 2.3 to 3.2 µs of processor time for each op,
+  or 115 to 160 ms for 50,000. A fifth is wake-ups, and no function has more than 6%. The view started after another 69 ms there. Routing the replies takes about 7 ms, so my guess that it
+  should overlap the executor's work was wrong. An earlier build had a gap of 174 ms. The two were not alternated, and the cause of the difference is unknown.
+- **Its p99 comes from the stall that builds the backlog.** That took 2.06 s instead of the 0.33 s that the rate implies, probably because credit holds requests at the clients. Draining them took 8 s.
+- **`far_behind` misses its p99 without any fault.** Single transfers have a median of 9.7 ms, and about every fifth second has a p99 of 20 to 80 ms, which is the period of the checkpoints.
+  The wait of 806 ms ended when one replica saved its checkpoint, at least 0.6 s after four others. It was not excluded as an entry point, and the trace does not show why.
+- **`failover_slow_disks` has eight serial writes of 50 ms:** two for the record in progress, two for the view number, two for the superblock's new generation, and two for `ViewStart`.
+  That alone is the bound of 400 ms, and a request is up to 200 ms old at the kill.
+
+`corruption` was interrupted by the end of the available time. `dead_entry_point`, `intermittent_backup`, `flapping_backup`, `light_loss`, `zone_loss`, `rolling_upgrade` and `replace_all` did not run again.
