@@ -65,3 +65,24 @@ The final code ran only on a busy machine, in memory and with 2 million accounts
 
 These machines have ext4 without a journal. There, a write with `O_DSYNC` is three serial requests: the data, the inode with its new modification time, and the flush.
 The experiment wrote without `O_DSYNC`, and flushed the device by syncing the unchanged directory. No file system promises that this makes the data durable, so it stays an experiment.
+
+## On four cores, and from a request's arrival
+
+**Problem.** By default `bench` gives a replica four cores, so no thread of `mission` polled. [An earlier attempt](prewrites.md#results) with all four threads was slower there.
+
+**Method.** One run of 150 s, with 40 million accounts and 0.02 cores of steal, had eight switches. Each was on in a random half of the periods of 300 ms, independently of the others, so every batch counts for each switch.
+The run had a p50 of 5.73 ms and a p99 of 9.18. The mean counts a latency as at most 9 ms. The noise of a difference of means is about 0.04 ms, and 0.05 in the four rows that cover only the periods with polling.
+
+| Switch | Off: p50, p90, mean (ms) | On | Verdict |
+|---|---|---|---|
+| The event loop polls, with a mix of the next four | 5.75, 6.94, 5.90 | 5.70, 7.14, 5.91 | The next rows cancel each other |
+| From a request's first message instead of its append | 5.78, 7.29, 6.01 | 5.65, 7.01, 5.83 | **Adopted** |
+| The log's writer polls too | 5.67, 6.88, 5.84 | 5.77, 7.32, 6.00 | Slower. It shares its core with a client thread and a helper. |
+| The apply thread does | 5.71, 7.20, 5.93 | 5.69, 7.09, 5.90 | No gain |
+| The client threads do | 5.70, 7.09, 5.90 | 5.69, 7.21, 5.92 | No gain |
+| No zero-filling, checkpoint writes or other paced I/O | 5.77, 7.15, 5.97 | 5.69, 6.87, 5.85 | This bounds the gain of pausing them during a commit, which was not built. Most replicas learn of a batch too late for it. |
+| No `Digest` entries for replies | 5.72, 6.97, 5.90 | 5.72, 7.07, 5.92 | They cost nothing here. |
+| The seal follows after 180 ms instead of 3 | 5.69, 6.89, 5.85 | 5.77, 7.18, 5.96 | Slower, against the guess. The cause is unknown. |
+
+**Choice.** With four to seven cores, only the event loop polls, only under a sparse load, and only while [its cores](core-placement.md) are placed and free of other programs. With any number of cores, the window
+opens at a request's first message. At most two such windows follow an append, so requests that cause none cannot keep a thread polling.

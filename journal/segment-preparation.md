@@ -28,3 +28,19 @@ writer takes only to switch segments, and the writer takes the next segment in w
 The cost is one extra write of each byte, up to the preparer's pace of about 200 MB/s. That matters
 when several replicas saturate one disk. Recycling trimmed segments removes it: a recycled segment
 needs only a new number, because the position is under each header's checksum. See `log-trimming.md`.
+
+## No zero-filling beside a fast log
+
+**Problem.** The preparer's rate follows the log's, so a new cluster wrote every byte of its log twice. Creating the 40 million accounts of `mission` then exceeded what the
+[test machine's disk accepts at full speed](disk-stalls.md), and one full run had log writes of up to 107 ms in its first seconds.
+
+**Choice.** Zero-filling pauses while the log grows by more than 16 MiB/s. `mission` writes 7 MiB/s, so its own segments are still filled. [Without any filling](disk-stalls.md#packed-accounts), its median was higher.
+A lower fixed rate was not tried, because it fills only the start of each segment of a fast log and still competes with it.
+
+| One run each, on a dedicated machine | Written by six replicas while the accounts are created | Slowest batch of each of the first eight seconds, of which five are the warm-up (ms) |
+|---|---|---|
+| Before | 11.2 GiB | 12, 11, 11, 8, 7, 7, 8, 7 |
+| With the pause | 6.4 GiB | 29, 13, 19, 8, 7, 8, 8, 7 |
+
+The bytes are from `/proc/diskstats` in periods of 2 s. **Neither run had the stalls, so only the saving in bytes is shown, and no gain in latency.**
+The cost is that the segment in use at the end of a burst is unfilled. Its writes take about [0.2 ms longer](lone-requests.md#the-first-segment), for up to 9 s of `mission`.
