@@ -57,5 +57,7 @@ report from a backup and a second commit.
 It is weaker than the replay check in three ways. The plain log compares no replies. A directory of formats 1 to 4 loses its executable records, so a crash under an earlier release needs no consent.
 A crash of all replicas during a rolling upgrade needs both executables or `keep-state`, because both may have answered clients. `break-replay-4` and `break6-replay-2` demanded opposite outcomes for that state, and the loss decided.
 
+The last report of an application's replica keeps opposing a value while that replica is silent. Before, a suspicion of 18 ms ended a dispute (`digests-5`).
+A checkpoint's digest also awaits a senior replica that has been silent for under 400 ms. A digest of replies does not, because that would add 400 ms to a failover.
 A dispute is not stored. If the only correct replica restarts during one, and its restore is incomplete too, all agree on the wrong state. No client has seen the other one.
 A serving replica can confirm the checkpoint of its own executable although it was cut off while another one answered. That counts as nondeterminism.

@@ -199,6 +199,10 @@ def check_upgraded_majority(release: str, upgrade: Upgrade) -> None:
         upgrade.submit_job()
     if not IS_CONTROL:
         upgrade.check_disputed()
+        cluster.replicas[primary].send_signal(signal.SIGSTOP)
+        time.sleep(1)
+        cluster.replicas[primary].send_signal(signal.SIGCONT)
+        upgrade.check_disputed()
         cluster.stop_replicas([primary], signal.SIGTERM)
         cluster.run_command("keep-state", "--replica", (primary + 1) % len(REPLICAS))
         upgrade.start_release(primary, release)

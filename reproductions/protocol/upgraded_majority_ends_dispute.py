@@ -1,6 +1,6 @@
 """An upgraded majority with other replies or another state must refuse clients until `keep-state`.
 
-It sometimes answers instead, on a busy machine. Needs added_fields.rs.
+A pause of the old replica must not end that. Needs added_fields.rs.
 """
 
 from functools import partial

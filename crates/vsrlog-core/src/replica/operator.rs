@@ -20,6 +20,11 @@ impl Replica {
     ) {
         let command = decode_command(command.get_bytes());
         let description = command.as_ref().ok().and_then(OperatorCommand::describe_change);
+        let key_tag = self.client_certificates.get_key_tag(client.connection);
+        // The transport closes the connection, but may have delivered this command before.
+        if self.state.revoked_keys.contains(&(client.identity, key_tag)) {
+            return;
+        }
         let result = match command {
             Ok(OperatorCommand::MarkTime(timestamp)) if self.consensus.is_backup() => {
                 let request = RequestTimeMark { timestamp };
@@ -94,6 +99,15 @@ impl Replica {
     fn request_time_reset(&mut self, operator_time: Timestamp) -> OperatorResult {
         let time = self.log_time.check_time_reset(&create_context!(self), operator_time)?;
         let view = self.consensus.get_view();
+        // An entry of an earlier view may revoke the caller's key.
+        let applied_op = self.state.get_apply_feed().get_applied_op();
+        if self
+            .consensus
+            .find_primary()
+            .is_none_or(|primary| applied_op < primary.start.view_start_op)
+        {
+            return Err(OperatorError::NotPrimary { replica: self.id, view });
+        }
         self.log_time.reset_time(&mut self.clock, view, time);
         self.actions.request_heartbeat();
         Ok(OperatorReply::ResetTime { view })

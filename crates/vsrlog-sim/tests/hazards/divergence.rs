@@ -288,6 +288,35 @@ fn restored_majority_does_not_outvote_a_replica_that_ran_through_its_checkpoint(
 }
 
 #[test]
+fn dispute_outlasts_the_silence_of_the_differing_replica() {
+    let (mut cluster, client) = start_dispute_with_restored_majority();
+
+    cluster.pause_replica(C);
+    cluster.run_for_timeouts(64);
+    assert_disputed(&mut cluster, client, &[A, B]);
+
+    cluster.resume_replica(C);
+    cluster.run_for_timeouts(16);
+    assert_disputed(&mut cluster, client, &[A, B, C]);
+    [A, B].into_iter().for_each(|replica| cluster.set_nondeterminism(replica, None));
+    keep_state(&mut cluster, C);
+    assert_serving(&mut cluster, client, &[A, B, C]);
+}
+
+#[test]
+fn majority_can_be_kept_after_the_differing_replica_has_crashed() {
+    let (mut cluster, client) = start_dispute_with_restored_majority();
+    cluster.crash_replica(C);
+    cluster.run_for_timeouts(64);
+    assert_disputed(&mut cluster, client, &[A, B]);
+
+    [A, B].into_iter().for_each(|replica| cluster.set_nondeterminism(replica, None));
+    keep_state(&mut cluster, A);
+
+    assert_serving(&mut cluster, client, &[A, B]);
+}
+
+#[test]
 fn dispute_outlasts_the_restarts_of_the_restored_replicas() {
     let (mut cluster, client) = start_dispute_with_restored_majority();
     let command = OperatorCommand::TakeCheckpoint;

@@ -31,7 +31,7 @@ impl KeyFile {
         let keys = Arc::new(ReplicaKeys::default());
         let directory = &config.replicas[replica.to_index()].data_directory;
         let path = directory.join(FILE_NAME);
-        match read_key_records(directory, config.cluster_id) {
+        match read_records(&path, config.cluster_id) {
             Ok(records) => keys.merge_records(&records),
             Err(error) => tracing::warn!(
                 replica = replica.0,
@@ -65,10 +65,7 @@ impl KeyFile {
         let records = self.keys.encode_records(self.saved_generation);
         let result = match records.is_empty() {
             true => Ok(()),
-            false => {
-                let bytes = encode_file(&self.keys.encode_records(0), self.cluster_id);
-                crate::files::replace_file(&self.path, &bytes, PRIVATE_FILE_MODE)
-            }
+            false => write_records(&self.path, self.cluster_id, &self.keys.encode_records(0)),
         };
         match result {
             Ok(()) => (self.saved_generation, self.retry_time) = (generation, None),
@@ -81,17 +78,18 @@ impl KeyFile {
     }
 }
 
-/// Returns the records of the data directory `directory`, which are empty if it has no file.
-fn read_key_records(directory: &Path, cluster_id: ClusterId) -> io::Result<Vec<u8>> {
-    match fs::read(directory.join(FILE_NAME)) {
+/// Returns the records of the file at `path`, which are empty if it does not exist.
+pub(super) fn read_records(path: &Path, cluster_id: ClusterId) -> io::Result<Vec<u8>> {
+    match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         result => decode_file(&result?, cluster_id),
     }
 }
 
-fn encode_file(records: &[u8], cluster_id: ClusterId) -> Vec<u8> {
+pub(super) fn write_records(path: &Path, cluster_id: ClusterId, records: &[u8]) -> io::Result<()> {
     let content = [&cluster_id.0, records].concat();
-    [&Checksum::compute(&content).0[..], &content].concat()
+    let bytes = [&Checksum::compute(&content).0[..], &content].concat();
+    crate::files::replace_file(path, &bytes, PRIVATE_FILE_MODE)
 }
 
 /// Returns the records, of which there are none for `cluster_id` in the file of another cluster.

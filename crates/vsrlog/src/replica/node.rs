@@ -212,12 +212,12 @@ impl Node {
         self.lifecycle.wait_until_stopped_async().await
     }
 
-    /// Stops the replicas as dropping each would, and does not wait.
     /// Refuses `keys` in every group.
     pub(crate) fn revoke_keys(&self, keys: &vsrlog_format::access::RevokedKeys) {
         self.replica_keys.revocations.insert_keys(None, keys.iter_revocations());
     }
 
+    /// Stops the replicas as dropping each would, and does not wait.
     pub(crate) fn request_stop(&self) {
         self.lifecycle.request_stop();
     }

@@ -29,6 +29,7 @@ use super::protocol_host::ProtocolHost;
 use super::protocol_runner::ProtocolRunner;
 use super::query_threads::{self, QueryPool};
 use super::retained_log::RetainedLogScan;
+use super::revocation_file::RevocationFile;
 use super::role_watcher::RolePublisher;
 use super::shared_status::SharedStatus;
 use super::start::{Core, StartContext};
@@ -339,6 +340,8 @@ impl WorkerBuilder<'_> {
             (self.create_store_context()?, self.context.memory_plan.clone());
         let query_pool = QueryPool::new(&mut self.workers, &clients, &self.protocol)?;
         query_pool.limit_remote_reads(&store_context.remote_read_permits);
+        let revocation_file = RevocationFile::load_keys(self.context.config, self.context.replica);
+        clients.revoke_keys(&revocation_file.list_revocations());
         self.workers.spawn_task(Role::Apply, async move |_| {
             // A restore may take all threads that the limit allows, so it waits until `start` has returned.
             let _ = start_signal.await;
@@ -350,6 +353,7 @@ impl WorkerBuilder<'_> {
                 &checkpointer_commands,
                 &clients,
                 &query_pool,
+                revocation_file,
             )
             .await
         });

@@ -112,6 +112,26 @@ async fn revoked_key_stays_refused_and_another_key_of_its_name_works() {
 }
 
 #[tokio::test]
+async fn restarted_replica_refuses_a_revoked_key_before_it_has_a_state() {
+    let mut cluster = TestCluster::start(3, CallerList::<false>::default).unwrap();
+    let config = issue_config(cluster.get_config(), &Identity::Client("payments".into()));
+    let (client, id) = (Client::connect(&config).await.unwrap(), ReplicaId(0));
+    cluster.connect_operator().await.unwrap().revoke_key(&load_revocation(&config)).await.unwrap();
+    wait_for_refusal(&client, id).await;
+    cluster.stop_all_replicas().unwrap();
+
+    let path = cluster.get_data_directory(id).join("revocations");
+    let content = std::fs::read(&path).unwrap();
+    cluster.erase_replica(id).unwrap();
+    std::fs::create_dir_all(cluster.get_data_directory(id)).unwrap();
+    std::fs::write(&path, content).unwrap();
+    cluster.start_replica(id).unwrap();
+
+    let connector = vsrlog::Connector::new(&config, Default::default()).unwrap();
+    wait_for_refusal(&connector.connect_in_background().unwrap(), id).await;
+}
+
+#[tokio::test]
 async fn replica_that_has_not_applied_a_revocation_gives_the_key_nothing() {
     let mut cluster = TestCluster::create(1, CallerList::<true>::default).unwrap();
     cluster.start_stopped_replicas_with(|_| CallerList::<false>::default()).unwrap();

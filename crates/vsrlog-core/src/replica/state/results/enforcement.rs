@@ -355,7 +355,7 @@ impl StateManager {
         digest: u64,
     ) -> bool {
         let results = &self.results;
-        let is_opposed = context.peers.iter_linked().any(|(_, heartbeat)| {
+        let is_opposed = context.iter_reporting_peers().any(|(_, heartbeat)| {
             let ResultReport { written_op, written_digest, .. } = heartbeat.results;
             written_op == checkpoint.head.op
                 && written_digest != digest

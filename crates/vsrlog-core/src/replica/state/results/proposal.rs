@@ -1,10 +1,10 @@
-//! Compares the reports of the reachable replicas: the primary to append `Digest` entries, and every replica to find a
+//! Compares the reports of the replicas: the primary to append `Digest` entries, and every replica to find a
 //! dispute.
 
 use std::time::Duration;
 
 use vsrlog_format::digest::{DigestKind, Divergence, ExecutableSet, ResultDigest};
-use vsrlog_format::message::{ReplyMark, ResultReport};
+use vsrlog_format::message::{Heartbeat, ReplyMark, ResultReport};
 use vsrlog_format::types::{Instant, OpNumber, ReplicaId};
 
 use super::LoggedResult;
@@ -33,7 +33,7 @@ impl DigestSchedule {
     }
 }
 
-/// The report of a reachable member, which may be this replica.
+/// The last report of a member, which may be this replica.
 struct Reporter {
     replica: ReplicaId,
     report: ResultReport,
@@ -43,10 +43,14 @@ struct Reporter {
     is_slow: bool,
     is_disk_full: bool,
     is_superseded: bool,
+    is_linked: bool,
+    /// Whether its last heartbeat is younger than the witness timeout.
+    is_recent: bool,
 }
 
 impl Reporter {
-    fn create_ballot(&self, kind: DigestKind, comparison: Comparison) -> Ballot {
+    /// The report of an unreachable member can only oppose a value, or delay a checkpoint's, for which no client waits.
+    fn create_ballot(&self, kind: DigestKind, comparison: Comparison) -> Option<Ballot> {
         let ResultReport { is_replaying, restored_op, executable, .. } = self.report;
         let is_checkpoint = kind == DigestKind::Checkpoint;
         let comparison = match comparison {
@@ -67,7 +71,15 @@ impl Reporter {
             false => self.report.required_executables,
         };
         let replica = self.replica;
-        Ballot { replica, comparison, is_replaying, restored_op, executable, required_executables }
+        let is_awaited = is_checkpoint && self.is_recent && comparison == Comparison::Pending;
+        (self.is_linked || is_awaited || comparison == Comparison::Different).then_some(Ballot {
+            replica,
+            comparison,
+            is_replaying,
+            restored_op,
+            executable,
+            required_executables,
+        })
     }
 
     fn find_checkpoint_digest(&self, op: OpNumber) -> Option<u64> {
@@ -76,8 +88,19 @@ impl Reporter {
     }
 }
 
+impl StepContext<'_> {
+    /// Iterates over the peers whose last results count. The silence of an application's replica does not withdraw
+    /// the results that it has computed while it was serving.
+    pub(super) fn iter_reporting_peers(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
+        self.peers.iter_last_heartbeats().filter(|(replica, heartbeat)| {
+            self.peers.get_linked().contains(*replica)
+                || self.config.holds_results() && !heartbeat.results.is_replaying
+        })
+    }
+}
+
 impl StateManager {
-    /// Lists this replica and its linked peers, except those that are refuted or are about to be.
+    /// Lists this replica and its reporting peers, except those that are refuted or are about to be.
     fn list_reporters(&self, context: &StepContext) -> Vec<Reporter> {
         let (results, own_report) = (&self.results, self.describe_results(context));
         let own = Reporter {
@@ -89,8 +112,10 @@ impl StateManager {
             is_slow: false,
             is_disk_full: self.disk_space.is_full(),
             is_superseded: results.is_superseded(),
+            is_linked: true,
+            is_recent: true,
         };
-        let peers = context.peers.iter_linked().map(|(replica, heartbeat)| Reporter {
+        let peers = context.iter_reporting_peers().map(|(replica, heartbeat)| Reporter {
             replica,
             report: heartbeat.results,
             checkpoint: match heartbeat.results.written_op {
@@ -100,6 +125,9 @@ impl StateManager {
             is_slow: heartbeat.is_lagging || heartbeat.is_disk_stalled,
             is_disk_full: heartbeat.is_disk_full(),
             is_superseded: heartbeat.results.kept_op < results.latest_kept_op,
+            is_linked: context.peers.get_linked().contains(replica),
+            is_recent: (context.peers.find_last_heartbeat(replica))
+                .is_some_and(|(_, time)| context.get_now() - time < context.get_witness_timeout()),
         });
         let is_valid = |reporter: &Reporter| {
             let differing_op = results.lineage.marks.find_differing_op(reporter.replica);
@@ -134,7 +162,7 @@ impl StateManager {
         waiting_since: Option<Instant>,
     ) -> Option<Support> {
         let marks = &self.results.lineage.marks;
-        let ballots = reporters.iter().map(|reporter| {
+        let ballots = reporters.iter().filter_map(|reporter| {
             let comparison = match reporter.replica == context.id {
                 true => marks.compare_own(mark),
                 false => marks.compare_peer(reporter.replica, mark),
@@ -150,7 +178,7 @@ impl StateManager {
         (op, value): (OpNumber, u64),
         waiting_since: Option<Instant>,
     ) -> Option<Support> {
-        let ballots = reporters.iter().map(|reporter| {
+        let ballots = reporters.iter().filter_map(|reporter| {
             let comparison = match reporter.find_checkpoint_digest(op) {
                 Some(digest) if digest == value => Comparison::Equal,
                 Some(_) => Comparison::Different,
@@ -161,13 +189,12 @@ impl StateManager {
         Self::tally_reports(context, ballots, waiting_since)
     }
 
-    /// Returns the difference from a linked peer against which the result of this replica has no support.
+    /// Returns the difference from a peer against which the result of this replica has no support.
     pub(super) fn find_dispute(&self, context: &StepContext) -> Option<Divergence> {
         let (results, lineage) = (&self.results, &self.results.lineage);
         let checkpoint = results.find_uncertified_checkpoint();
         let has_other_replies = context
-            .peers
-            .iter_linked()
+            .iter_reporting_peers()
             .any(|(id, _)| lineage.marks.find_differing_op(id).is_some());
         if results.is_refuted()
             || results.is_superseded()

@@ -19,7 +19,7 @@ pub enum Comparison {
     Unable,
 }
 
-/// The report of one reachable member whose state is not refuted.
+/// The report of one member whose state is not refuted.
 #[derive(Clone, Copy, Debug)]
 #[expect(missing_docs, reason = "the other fields are those of a `ResultReport`")]
 pub struct Ballot {
