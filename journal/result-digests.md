@@ -44,6 +44,7 @@ report from a backup and a second commit.
 - The digest of a checkpoint counted toward the next interval. While a checkpoint was urgent, each one made the next due (seeds 847, 1003, 1125, 1336 and 1764).
 - A checkpoint that awaited its digest counted as a running computation, which postpones a state transfer. The digest was in a trimmed part of the log (seeds 262 and 1195).
 - Slow replicas first completed the quorum for checkpoints too. A wrong primary then certified its own state beside two backups with stalled checkpoints.
+- The wait for a senior replica began when the primary had computed the result. A primary that was slower than its backups therefore waited for nobody, not even for itself, and was outvoted in 2 of 16 runs on a busy machine. The wait now begins at the first report.
 - The primary certified a peer's last checksum from before the reset at the upgrade, which refuted every replica. Only the fixtures of killed releases showed it, because the simulator has no earlier format.
 - The executables of a cut log were first stored in the superblock, so an erased or added replica, a backup and a forced cluster lost them (`digests-3`). The simulator restores no backup.
 - The stored reply checksum of an earlier release can precede the first request after its checkpoint. It was compared with zero, which refuted correct replicas in 13 of 18 upgrades after a kill (`digests-2`). No fixture had that state.

@@ -288,6 +288,25 @@ fn restored_majority_does_not_outvote_a_replica_that_ran_through_its_checkpoint(
 }
 
 #[test]
+fn primary_that_ran_through_the_checkpoint_is_not_outvoted_while_it_applies() {
+    let (mut cluster, client) = start_with_checkpoint();
+    for replica in [B, C] {
+        cluster.set_nondeterminism(replica, Some(Nondeterminism::Restore));
+        restart_replicas(&mut cluster, &[replica]);
+    }
+    assert_eq!(cluster.find_primary(), Some(A));
+
+    cluster.stall_stage(A, Stage::Apply);
+    let timeout = cluster.get_suspicion_timeout();
+    cluster.submit_request_with(client, CallOptions { timeout, ..Default::default() });
+    cluster.run_for(timeout / 2);
+    cluster.resume_stage(A, Stage::Apply);
+    cluster.run_for_timeouts(16);
+
+    assert_disputed(&mut cluster, client, &[A, B, C]);
+}
+
+#[test]
 fn dispute_outlasts_the_silence_of_the_differing_replica() {
     let (mut cluster, client) = start_dispute_with_restored_majority();
 

@@ -25,6 +25,10 @@ pub(in crate::replica) struct DigestSchedule {
     next_due_at: Instant,
     /// The op of the last checkpoint whose digest was appended.
     checkpoint_op: OpNumber,
+    /// The last checkpoint that any replica has reported, and since when this primary knows that.
+    reported_checkpoint: Option<(OpNumber, Instant)>,
+    /// Since when peers have reported replies before this primary has computed them.
+    behind_since: Option<Instant>,
 }
 
 impl DigestSchedule {
@@ -138,7 +142,7 @@ impl StateManager {
         peers.chain([own]).filter(is_valid).collect()
     }
 
-    /// `waiting_since` is when this replica computed the result, if it has.
+    /// `waiting_since` is when this replica first knew of the result. With `None`, no report is awaited.
     fn tally_reports(
         context: &StepContext,
         ballots: impl Iterator<Item = Ballot>,
@@ -205,7 +209,12 @@ impl StateManager {
         let reporters = self.list_reporters(context);
         // The replay of a peer may run another binary, and has answered no client.
         let mut opponents = (reporters.iter()).filter(|peer| {
-            !peer.is_superseded && (results.is_replaying || !peer.report.is_replaying)
+            let has_own_logic =
+                context.config.holds_results() && peer.report.executable == results.executable;
+            !peer.is_superseded
+                && (results.is_replaying
+                    || !peer.report.is_replaying
+                    || has_own_logic && peer.report.is_disputed)
         });
         let in_replies = (opponents.clone())
             .filter(|peer| !peer.report.is_replaying)
@@ -251,7 +260,8 @@ impl StateManager {
 
         let checkpoint_op = checkpoint_op.max(self.apply_feed.get_last_checkpoint_op());
         let (kind, op, value, support) = if schedule.checkpoint_op < checkpoint_op
-            && let Some((value, support)) = self.find_checkpoint_value(context, checkpoint_op)
+            && let Some((value, support)) =
+                self.find_checkpoint_value(context, schedule, checkpoint_op)
         {
             schedule.checkpoint_op = checkpoint_op;
             (DigestKind::Checkpoint, checkpoint_op, value, support)
@@ -271,7 +281,12 @@ impl StateManager {
         Some(ResultDigest { kind, op_distance: entry_op.count_since(op), value, executables })
     }
 
-    fn find_checkpoint_value(&self, context: &StepContext, op: OpNumber) -> Option<(u64, Support)> {
+    fn find_checkpoint_value(
+        &self,
+        context: &StepContext,
+        schedule: &mut DigestSchedule,
+        op: OpNumber,
+    ) -> Option<(u64, Support)> {
         let results = &self.results;
         let mut heartbeats = context.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
         let is_reported = results.lineage.checkpoint.is_some_and(|(own, _)| own.head.op == op)
@@ -283,11 +298,15 @@ impl StateManager {
         {
             return None;
         }
-        let (reporters, written_at) =
-            (self.list_reporters(context), self.checkpoints.find_written_time());
+        schedule.reported_checkpoint.take_if(|(reported_op, _)| *reported_op != op);
+        let (_, reported_at) = *schedule.reported_checkpoint.get_or_insert((op, context.get_now()));
+        let reporters = self.list_reporters(context);
         reporters.iter().filter_map(|reporter| reporter.find_checkpoint_digest(op)).find_map(
             |value| {
-                Some((value, Self::tally_checkpoint(context, &reporters, (op, value), written_at)?))
+                Some((
+                    value,
+                    Self::tally_checkpoint(context, &reporters, (op, value), Some(reported_at))?,
+                ))
             },
         )
     }
@@ -296,7 +315,7 @@ impl StateManager {
     fn find_reply_mark(
         &self,
         context: &StepContext,
-        schedule: &DigestSchedule,
+        schedule: &mut DigestSchedule,
         executables: ExecutableSet,
     ) -> Option<(ReplyMark, Support)> {
         let lineage = &self.results.lineage;
@@ -330,9 +349,13 @@ impl StateManager {
             .collect();
         marks.sort_unstable_by_key(|mark| (mark.op, mark.checksum));
         marks.dedup();
+        let is_behind = marks.last().is_some_and(|mark| mark.op > lineage.marks.get_latest().op);
+        schedule.behind_since =
+            is_behind.then(|| schedule.behind_since.unwrap_or(context.get_now()));
         marks.into_iter().rev().find_map(|mark| {
             let applied_at = lineage.marks.find_own(mark.op).map(|(_, time)| time);
-            Some((mark, self.tally_replies(context, &reporters, mark, applied_at)?))
+            let waiting_since = applied_at.or(schedule.behind_since);
+            Some((mark, self.tally_replies(context, &reporters, mark, waiting_since)?))
         })
     }
 }
