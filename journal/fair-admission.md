@@ -112,3 +112,27 @@ In the same session, `old_retries` (25 s), `link_saturation` (30 s) and `overloa
 `many_clients_failover` (15 s) served 91% of its rate and had not recovered at its end; the cause is unknown. With 16 million transfers/s offered and timeouts of 100 ms, 7.75 million/s were answered in time, which is 88% of the
 floods' rate and 92% of the executed ones. At 80 million/s the generator's four threads were the limit: its calls took up to 0.7 s, and only 1.1 million/s were answered.
 Commit `0529694c` has the scripts of these runs, and the switches of the tighter variants.
+
+## Where the light requests wait
+
+These runs have the stage timestamps of that idle machine, with three replicas in memory. Alone, the regular p99 was 1.4 to 1.7 ms.
+
+| Target delay beside 32 floods | Regular p50 (ms) | p99 | Million transfers/s | Typical wait for the apply thread (ms) |
+|---|---|---|---|---|
+| **3 ms** | 6.4, 7.1 | 22.2, 17.0 | 9.0, 8.9 | 3.1 |
+| 1 ms | 5.8, 5.5 | 14.8, 13.4 | 8.7, 8.2 | 1.6 |
+| 0 | 3.7, 3.8 | 10.6, 10.9 | 7.0, 7.0 | 1.0 |
+
+The apply thread is 86% to 89% busy in each, and its queue is the largest wait after a request has an op. Even without a target delay the bound of 5 ms is missed, at a cost of 22% of the rate. So the target stays.
+`million` (8 s) had a p99 of 8.15 ms with 3 ms, and 8.09 with 1 ms. The smaller one was not tried on slow links or on a busy host, where a short window costs most.
+
+Beside a flood of holds on one replica, the p99 was 11.7 ms against 1.6. The slowest regular requests waited 9 to 11 ms for the apply thread, behind one batch of about 8 ms. No function has over 15% of that time, and its tables are already
+prefetched. No admission rule can shorten that wait, because a log entry is applied whole.
+
+| Scenario on that machine, in memory, with 4 million accounts | Result | Cores |
+|---|---|---|
+| `many_clients_failover`, 40 s | It meets all bounds, at 150,134 transfers/s. Its p99, which has no bound, is 2.0 s, and the generator's lateness 0.85 s. | 29.7 of 32 |
+| `single_transfers`, 12 s | Its full rate, with a p50 of 13 ms and a p99 of 52 instead of 10. The generator alone is 23 ms late at the p99. | 26.1, of which the clients take 10.1 |
+
+The earlier 91% of `many_clients_failover` came from a run of 15 s, which had not recovered at its end. One machine cannot generate either load on time, and they were not repeated on separate ones.
+Commit `f7f60ade` has the scripts and the switch.

@@ -65,3 +65,20 @@ Two jobs of scattered ids now run at a time, and the search overlaps its misses.
 
 With these changes and [the new read budget](read-budget.md#fast-reads-raise-the-limit), the p99 was 30 ms at 213,000 ids/s in memory, and 36 ms at 28,000 ids/s on the disk. One job at a time gave 41 ms at 231,000 ids/s.
 Each is one run. The remaining delay was not isolated. Each such batch still takes several passes on the apply thread.
+
+## Three more causes
+
+On a busy host, eight such sessions stopped all replies for up to 5.6 s. A log of each read on an apply thread, and the code, showed these causes.
+
+| Cause | Change |
+|---|---|
+| The primary no longer awaited a backup that had once been missing from the recommended entry points, although its clients stayed. | The set is evaluated when a query could end, and includes each backup that has just forwarded a submission. |
+| A record that was unsaved at the start of the job was saved and evicted before its request was applied. | The job's answers include a copy of those too. |
+| One query held up to 1 MiB of requests, which were then applied without a gap. | Requests share a query only up to 16 KiB. |
+
+On the idle machine, in memory, the regular p99 went from 40 and 60 ms to 35 and 27, and the p50 rose from 6.1 and 5.3 ms to 7.3 and 7.0. The old ids were served at 209,000 to 230,000/s either way. The changes were not
+measured separately, and the run on a busy host was not repeated with the first two.
+
+**What stands in the way.** The apply thread is 84% busy with 29 such batches and the regular load per second, against 75% before the further copy. Applying one batch takes 10 to 13 ms, and a typical regular request waits 5 to 6 ms for that thread.
+The profile is spread over `check_ids`, `find_record_numbers` and the table of fetched records. Each scattered id searches the time ranges of each generation, in the pass that creates the job, in the check, and twice when it is applied. The bound of 5 ms
+needs those searches on the workers that prepare requests, or a wholly decided batch answered as a read.

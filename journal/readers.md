@@ -61,3 +61,23 @@ Network threads, the log writer and the monitor that joins the other threads all
 | `O_NONBLOCK` on standard error | The flag belongs to the open file, which the parent shares. |
 | Capturing events inside the library and replaying them on a thread | It would cover an application's own subscriber, but lose its spans and timestamps. |
 | A bounded queue and a writer thread in `vsrlog-cli` (**chosen**) | It also carries the final error, and the output of `cluster`. |
+
+## Readers yield on the client threads
+
+Beside 3,000 subscribers, the stage timestamps showed at most 4.3 ms inside the replicas, while the writers measured a p99 of 30 ms. So the time was lost between a client and its entry point.
+A client thread gave its connections their quanta in order of activation. Each ACK, poll and progress report of a subscriber activates one, so a request and its reply each waited behind hundreds.
+
+Connections that were last sent the result of a read now have their own queue, which gets 200 µs in each turn. A reply moves its connection back. A connection that both reads and writes can still wait once among the readers.
+
+These runs alternated on an idle 32-vCPU machine, with three replicas in memory and without link-time optimization. The writers alone had a p99 of 1.5 to 1.8 ms.
+
+| Neighbor | Writers' p99 before (ms) | Now | Readers' items/s before | Now |
+|---|---|---|---|---|
+| 3,000 subscribers | 30.5, 24.8 | 4.9, 4.1 | 74,000, 103,000 | 95,000, 115,000 |
+| 3,000 exports | 38.4, 44.1 | 12.3, 10.5 | 8.8, 8.1 million | 7.3, 8.5 million |
+
+Subscribers now add less than 5 ms, and exports do not. The query threads of a replica then use 5.4 cores and wait for 3.5 more, and the slowest requests lose 4 to 11 ms before the apply thread, or on their way to
+the primary. Whether those threads hold a lock or a core that a commit needs was not isolated. Each export encodes its own copy of a page, so sharing pages would remove most of that load.
+
+`mission` (10 s, 2 million accounts, in memory) had a p50 and p99 of 5.02 and 8.62, and 5.08 and 11.54 ms before. It had 4.92 and 8.74, and 5.08 and 8.50 with this change and those of
+[the prefetches](prefetch-before-ordering.md#three-more-causes).
