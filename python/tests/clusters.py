@@ -42,10 +42,13 @@ class Cluster:
     def start_replicas(self):
         """Start the replicas that are not running, and wait until all serve."""
         for replica in set(range(self.replica_count)) - self.processes.keys():
-            arguments = ["start", f"--config={self.config_path}", f"--replica={replica}"]
-            self.processes[replica] = subprocess.Popen([self.executable, *arguments])
+            self.start_replica(replica)
         self.find_primary()
         return self
+
+    def start_replica(self, replica):
+        arguments = ["start", f"--config={self.config_path}", f"--replica={replica}"]
+        self.processes[replica] = subprocess.Popen([self.executable, *arguments])
 
     def find_primary(self):
         def find_agreed_primary():

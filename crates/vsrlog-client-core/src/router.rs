@@ -11,11 +11,13 @@
 //!
 //! A client that has nothing in flight, and waits for credit at a backlogged entry point, moves to a replica that
 //! has drained its own backlog. No uplink then idles at the end of an overload. The client returns afterwards.
+//!
+//! A client also stays connected to one standby of a far region, because a partitioned old site cannot report a failover.
 
 use std::num::NonZero;
 use std::time::Duration;
 
-use vsrlog_format::message::{Message, Payload, ViewNotification};
+use vsrlog_format::message::{EntryPoints, Message, Payload, ViewNotification};
 use vsrlog_format::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_format::types::{Instant, ReplicaId, ReplicaSet, View};
 
@@ -52,6 +54,8 @@ pub(super) struct Router {
     entry_point: ReplicaId,
     preferred: ReplicaId,
     spare: Option<ReplicaId>,
+    /// The standby of the far region that is probed at each review.
+    far_contact: Option<ReplicaId>,
     recheck_at: Instant,
     /// The end of the client's probe round, and the answers that it awaits of each replica.
     probe_round: Option<(Instant, [u8; MAX_REPLICA_COUNT])>,
@@ -91,6 +95,7 @@ impl Router {
             entry_point: primary,
             preferred: primary,
             spare: None,
+            far_contact: None,
             recheck_at: Instant(0),
             probe_round: None,
             unprobed: ReplicaSet::default(),
@@ -114,7 +119,16 @@ impl Router {
     /// Adopts `membership` unless a later one is known. The first one replaces the configured one.
     pub(super) fn learn_membership(&mut self, membership: Membership) {
         if membership.get_epoch() >= self.membership.get_epoch() && membership != self.membership {
+            let lowest_view = membership.get_epoch().get_lowest_view();
+            if lowest_view > self.membership.get_epoch().get_lowest_view() {
+                // The old site's primary and entry points may still answer. Any report of the new site replaces these.
+                let view = View(lowest_view.0 - 1);
+                self.primary = self.primary.max((view, membership.get_primary(lowest_view)));
+                let entry_points = EntryPoints { replicas: membership.get_voters(), version: 0 };
+                self.topology.record_entry_points(view, entry_points);
+            }
             self.membership = membership;
+            self.probe_far_region();
             self.update_plan();
             self.select_entry_point(false);
         }
@@ -184,7 +198,10 @@ impl Router {
     pub(super) fn find_required_replicas(&self) -> Option<ReplicaSet> {
         let is_searching = self.has_failure && !self.is_connected(self.entry_point);
         let [targets, previous_targets] = self.query_targets.1;
-        let planned = [self.entry_point, self.preferred].into_iter().chain(self.spare);
+        let planned = [self.entry_point, self.preferred]
+            .into_iter()
+            .chain(self.spare)
+            .chain(self.far_contact);
         (self.probe_round.is_none() && !is_searching)
             .then(|| ReplicaSet(planned.collect::<ReplicaSet>().0 | targets.0 | previous_targets.0))
     }
@@ -230,7 +247,21 @@ impl Router {
         if now - self.query_targets.0 >= QUERY_CONNECTION_TIMEOUT {
             self.query_targets = (now, [ReplicaSet::default(), self.query_targets.1[0]]);
         }
+        self.probe_far_region();
         self.update_plan();
+    }
+
+    /// Probes the far contact if that is connected, and otherwise chooses another one.
+    fn probe_far_region(&mut self) {
+        let standbys =
+            self.membership.find_far_region().map(|region| region.replicas).unwrap_or_default();
+        match self.far_contact.filter(|&id| standbys.contains(id) && self.is_connected(id)) {
+            Some(contact) => self.unprobed.insert(contact),
+            None if standbys == ReplicaSet(0) => self.far_contact = None,
+            None => {
+                self.far_contact = standbys.iter().nth(self.rng.usize(..standbys.count_replicas()))
+            }
+        }
     }
 
     pub(super) fn begin_probe_round(&mut self, now: Instant, is_urgent: bool) {
@@ -326,6 +357,7 @@ impl Router {
             && replica != self.entry_point
             && self.is_connected(replica)
             && !self.suspected.contains(replica)
+            && Some(replica) != self.far_contact
             && self.get_recommended_replicas().contains(replica)
         {
             self.overloaded_replica = Some(std::mem::replace(&mut self.entry_point, replica));
@@ -459,7 +491,7 @@ impl Router {
 
 #[cfg(test)]
 mod tests {
-    use vsrlog_format::message::{CLIENT, EntryPoints};
+    use vsrlog_format::message::CLIENT;
     use vsrlog_format::types::Epoch;
 
     use super::*;

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::quorum::{Member, MemberRole, Membership, MembershipRecord};
+use crate::quorum::{MAX_REPLICA_COUNT, Member, MemberRole, Membership, MembershipRecord};
 use crate::types::{Epoch, OpNumber, ReplicaId, ReplicaSet, View};
 
 /// The bits of an epoch or a view number that count within one generation.
@@ -63,6 +63,17 @@ impl Membership {
     /// Returns whether `replica` is a standby of the attached far region.
     pub fn is_far_standby(&self, replica: ReplicaId) -> bool {
         self.find_far_region().is_some_and(|region| region.replicas.contains(replica))
+    }
+
+    /// Returns the highest of `values` that a replication quorum reaches, and also a majority of any far region, so that
+    /// a failover keeps it.
+    pub fn find_kept_value(&self, values: impl IntoIterator<Item = (ReplicaId, u64)>) -> u64 {
+        let mut by_replica = [0; MAX_REPLICA_COUNT];
+        let values = values.into_iter().inspect(|&(id, value)| by_replica[id.to_index()] = value);
+        let replicated_value = self.find_replicated_value(values);
+        self.find_far_region().map_or(replicated_value, |region| {
+            replicated_value.min(region.find_majority_value(|id| by_replica[id.to_index()]))
+        })
     }
 
     /// Returns whether a failover, and not an entry, has defined this membership.

@@ -193,6 +193,11 @@ pub enum ChangeRefusal {
          detach it first"
     )]
     FarRegionAttached,
+    #[error(
+        "a group of a deployment cannot have a far region, because its catalog would not follow a failover; \
+         run it as a cluster of its own"
+    )]
+    FarRegionOfGroup,
 }
 
 /// Why a client does not request a failover.

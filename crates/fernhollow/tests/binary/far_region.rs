@@ -17,6 +17,10 @@ fn transfers_of_only_the_old_site_are_listed_after_a_failover() {
     let output = cluster.run_client("far-region attach 1 3 5 --max-lag-ops 0");
     assert!(output.ends_with("far region 1, 3, 5, at most 0 ops behind\n"), "{output}");
     cluster.create_initial_balance();
+    wait_until("`status` shows the far region", || {
+        let output = String::from_utf8(cluster.build_command("status").output().unwrap().stdout);
+        output.unwrap().contains("replicas 1, 3, 5, is 0 ops behind; its bound is 0").then_some(())
+    });
     expect_error(
         &mut cluster.build_command("failover --timeout-ms 60000"),
         "a primary that serves",
@@ -52,4 +56,29 @@ fn transfers_of_only_the_old_site_are_listed_after_a_failover() {
     export.arg("--missing-from").arg(cluster.get_directory().join("cluster.toml"));
     let output = expect_success(&mut export);
     assert!(output.lines().count() == 1 && output.contains(&lost_id.to_string()), "{output}");
+
+    // Neither a backup location nor a forced cluster combines the logs of both sites.
+    kill_region(FAR_REGION);
+    let new_backups = cluster.get_directory().join("new-site");
+    let build_backup_command = |replica, location| {
+        let mut command = cluster.build_backup_command(replica, location);
+        command.arg("--offline");
+        command
+    };
+    let promoted = FAR_REGION
+        .into_iter()
+        .find(|&replica| {
+            let output = build_backup_command(replica, &backups).output().unwrap();
+            String::from_utf8_lossy(&output.stderr).contains("this replica is in generation 1")
+        })
+        .expect("a promoted replica is refused");
+    expect_success(&mut build_backup_command(promoted, &new_backups));
+    expect_success(&mut build_backup_command(MAIN_REGION[0], &backups));
+    let mut command = build_backup_command(MAIN_REGION[0], &new_backups);
+    expect_error(&mut command, "this replica is in generation 0");
+    let mut command = cluster.build_command("force-new-cluster");
+    for replica in [MAIN_REGION[0], promoted] {
+        command.arg("--data-directory").arg(&cluster.config.replicas[replica].data_directory);
+    }
+    expect_error(command.arg(cluster.get_directory().join("forced")), "directories of one site");
 }

@@ -1,6 +1,7 @@
 //! `status` asks every replica for its state, which needs no quorum, and explains it.
 
 mod disk;
+mod far_region;
 mod formation;
 mod history;
 mod log_time;

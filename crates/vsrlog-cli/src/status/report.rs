@@ -11,7 +11,7 @@ use vsrlog::{Client, ClientError, Config, OpNumber, ReplicaId, ReplicaStatus, Ro
 use super::log_time::find_log_time_error;
 use super::queries::query_members;
 use super::redundancy::count_stoppable_voters;
-use super::{disk, history, memory};
+use super::{disk, far_region, history, memory};
 use crate::output::{create_header, format_list, format_mib, format_table, format_time};
 
 const NO_RESPONSE: &str = "no answer";
@@ -157,6 +157,7 @@ impl ClusterStatus {
         }
         notes +=
             &history::format_summary(&Vec::from_iter(self.iter_statuses()), self.replicas.len());
+        notes += &far_region::format_summary(self.iter_statuses());
         notes += &self.format_libraries();
         notes += &disk::format_summary(self.iter_statuses());
         notes += &memory::format_summary(self.iter_statuses());

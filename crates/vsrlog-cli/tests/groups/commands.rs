@@ -137,6 +137,7 @@ fn mistakes_get_errors_that_name_the_remedy() {
         ("group delete other", "the group \"other\" does not exist"),
         ("start --replica 0", "this command needs a cluster"),
         (&format!("member add {address} --group orders"), "this command needs a cluster"),
+        ("far-region attach 2 --max-lag-ops 9 --group orders", "cannot have a far region"),
         ("node start --node 3", "nodes[3] is missing"),
         ("node start --node 0", "node-0"),
         (&format!("node add {used_address},zone=1"), "node 0 has the address"),

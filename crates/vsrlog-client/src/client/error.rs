@@ -96,8 +96,8 @@ pub enum ClientError {
     Unreachable { timeout: Duration, addresses: Vec<SocketAddr> },
     /// `position` is of another history than the cluster has, so its consumer has seen ops that are lost.
     #[error(
-        "before position {position}, the log differs from what was consumed; all disks were rolled back, or \
-         the position is from another cluster or another restore"
+        "before position {position}, the log differs from what was consumed; all disks were rolled back, a \
+         failover to the far region has lost ops, or the position is from another cluster or another restore"
     )]
     RolledBack { position: Position },
     /// Another [`LogWriter`](crate::LogWriter) has acquired the plain log.

@@ -197,6 +197,13 @@ impl Client {
         let mut statuses = BTreeMap::new();
         while let Some(result) = queries.next().await {
             let Ok(status) = result else { continue };
+            // A partitioned old site still confirms its primary after a failover.
+            if status.membership.get_epoch().get_generation()
+                < membership.get_epoch().get_generation()
+                && !status.membership.is_promoted_by(membership, status.id)
+            {
+                continue;
+            }
             queries.push(query_status(status.id, true));
             statuses.insert(status.id, status);
             let primary = (statuses.values()).find(|status| {

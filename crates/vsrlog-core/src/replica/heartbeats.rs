@@ -108,7 +108,7 @@ impl Replica {
         self.heartbeats.update_urgency(&create_context!(self));
         self.state.update_peer_limits(&create_context!(self));
         let description = self.describe_self();
-        let HeartbeatRound { sent_at, is_for_all, idle_since } =
+        let HeartbeatRound { sent_at, is_for_all, is_for_throttled, idle_since } =
             self.heartbeats.begin_round(&create_context!(self), description);
         match idle_since {
             Some(announced_at) => self.ticks.postpone_tick(
@@ -123,9 +123,16 @@ impl Replica {
         let receivers: ReplicaSet =
             self.iter_other_replicas().chain(self.iter_unchecked_replicas()).collect();
         for replica in receivers.iter() {
-            if is_for_all
-                || self.peers.find_heartbeat(replica).is_some_and(|heartbeat| heartbeat.is_urgent)
-            {
+            let is_peer_urgent =
+                self.peers.find_heartbeat(replica).is_some_and(|heartbeat| heartbeat.is_urgent);
+            let is_throttled = create_context!(self).is_link_throttled(replica);
+            let is_due = if is_throttled {
+                let has_primary = [self.id, replica].contains(&self.consensus.get_primary());
+                is_for_throttled || has_primary && (description.is_urgent || is_peer_urgent)
+            } else {
+                is_for_all || is_peer_urgent
+            };
+            if is_due {
                 let (echo, echo_boot_id) = self.peers.compute_echo(replica, &self.clock);
                 let (wall_time, steady_time) =
                     (machine_time.wall, self.log_time.describe_steady_time(&create_context!(self)));
@@ -137,6 +144,7 @@ impl Replica {
                     start_time: self.clock.get_start_time(),
                     steady_time,
                     round_trips: self.liveness.get_quorum_round_trips(),
+                    is_active: description.is_active && !is_throttled,
                     ..description
                 };
                 self.send_to_replica(replica, Payload::Heartbeat(Box::new(heartbeat)));

@@ -100,6 +100,9 @@ pub struct ReplicaStatus {
     /// The last op that the last failover has kept of the old site's log, if that failover is recent.
     #[serde(default)]
     pub failover_op: Option<OpNumber>,
+    /// At the primary of a cluster with a far region: the committed ops that a failover might lose now.
+    #[serde(default)]
+    pub far_lag_op_count: Option<u64>,
     /// Why its view replaced the one before.
     pub view_reason: ViewChangeReason,
     /// When its certificate expires. The server sets it, because the protocol knows no certificates.
@@ -375,6 +378,7 @@ impl Replica {
             wait_reason: self.find_wait_reason(),
             is_serving: self.is_serving(),
             failover_op: self.find_failover_op(),
+            far_lag_op_count: self.find_far_lag(),
             view_reason: self.liveness.get_view_reason().get_reason(),
             clock: self.log_time.get_clock_status(&create_context!(self)),
             certificate: None,

@@ -10,7 +10,9 @@ use vsrlog_format::operator::{
     ChangeRefusal, OperatorCommand, OperatorError, OperatorResult, decode_result,
 };
 use vsrlog_format::types::{Epoch, OpNumber, ReplicaId};
-use vsrlog_sim::{A, B, C, CallId, ClientId, Cluster, ClusterOptions, D, E, F, LinkState, Node};
+use vsrlog_sim::{
+    A, B, C, CallId, CallOptions, ClientId, Cluster, ClusterOptions, D, E, F, LinkState, Node,
+};
 
 use crate::script::*;
 
@@ -157,6 +159,71 @@ fn partitioned_voters_stop_at_the_bound_and_continue_afterwards() {
 
     cluster.restore_links();
     cluster.wait_until(|cluster| cluster.count_committed_entries(EntryKind::Request) == 2 + 20);
+}
+
+#[test]
+fn primary_reports_the_ops_that_a_failover_would_lose() {
+    let (mut cluster, client) = start_regions(ClusterOptions::default(), 5);
+    let primary = cluster.find_primary().unwrap();
+    assert_eq!(cluster.get_status(primary).far_lag_op_count, Some(0));
+    partition_regions(&mut cluster);
+    cluster.commit_requests(client, 3);
+    cluster.run_for(ONE_WAY_DELAY);
+    assert_eq!(cluster.get_status(primary).far_lag_op_count, Some(3));
+}
+
+#[test]
+fn deletion_reaches_the_archive_only_if_a_failover_keeps_it() {
+    let mut options = crate::history::create_options(true);
+    options.storage.log_retention = options.storage.segment_size;
+    let (mut cluster, client) = start_regions(options, 1_000);
+    crate::history::commit_checkpoints(&mut cluster, client, &[A, B, C, D, E, F], 30);
+    wait_for_far_region(&mut cluster);
+    cluster.run_for_timeouts(16);
+    let has_first_object =
+        |cluster: &Cluster| cluster.list_objects().iter().any(|(id, _)| id.number == 0);
+    assert!(has_first_object(&cluster));
+
+    partition_regions(&mut cluster);
+    let options = CallOptions { deletes_history: true, ..Default::default() };
+    let call = cluster.submit_request_with(OPERATOR, options);
+    assert!(cluster.wait_for_result(call).is_ok());
+    cluster.commit_checkpoint(client, &MAIN);
+    cluster.run_for_timeouts(16);
+
+    assert!(cluster.list_segments(A).iter().all(|id| id.number > 0));
+    assert!(has_first_object(&cluster));
+    cluster.restore_links();
+    cluster.wait_until(|cluster| !has_first_object(cluster));
+}
+
+#[test]
+fn client_leaves_a_partitioned_old_site_that_still_answers() {
+    let (mut cluster, client) = start_regions(ClusterOptions::default(), 5);
+    run_load(&mut cluster, client, Duration::from_secs(10));
+    wait_for_far_region(&mut cluster);
+    partition_regions(&mut cluster);
+    assert_eq!(submit_requests(&mut cluster, client, 20).len(), 5);
+
+    fail_over(&mut cluster, D);
+
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(submit_requests(&mut cluster, client, 1).len(), 1);
+    assert!(MAIN.iter().all(|&replica| cluster.is_running(replica)));
+}
+
+#[test]
+fn round_trip_to_the_far_region_is_not_in_the_timeout_of_the_voters() {
+    let (mut cluster, _) = start_regions(ClusterOptions::default(), 5);
+    cluster.run_for(Duration::from_secs(5));
+    let (primary, view_count) = (cluster.find_primary().unwrap(), cluster.count_started_views());
+    let others = Vec::from_iter(MAIN.into_iter().chain(FAR).filter(|&id| id != primary));
+
+    cluster.partition_replicas(&[&[primary], &others]);
+
+    let timeout = Duration::from_millis(ClusterOptions::default().protocol.suspicion_timeout_ms);
+    let has_started = |cluster: &Cluster| cluster.count_started_views() > view_count;
+    assert!(cluster.run_until(timeout + ONE_WAY_DELAY, has_started), "{cluster}");
 }
 
 #[test]

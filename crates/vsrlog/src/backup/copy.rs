@@ -340,6 +340,9 @@ impl Backup<'_> {
             .catalog
             .add_reply_mark(self.source.read_metadata()?.reply_mark, &checkpoint);
         let (mut log, commit) = self.source.open_log()?;
+        // A failover may have promoted the source during the copy.
+        let membership = self.source.read_metadata()?.identity.map(|identity| identity.membership);
+        self.repository.check_generation(membership.as_ref())?;
         let trimmed_op = log.get_stored_state().trimmed_op;
         let mut catalog = self.repository.catalog.clone();
         if catalog.checkpoints.is_empty() && self.may_start_at_first_op(&mut log, &checkpoint)? {

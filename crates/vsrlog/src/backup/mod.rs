@@ -149,6 +149,18 @@ pub enum BackupError {
         data_directory.display()
     )]
     ConflictingHistory { data_directory: PathBuf, op: OpNumber },
+    #[error(
+        "{} has the backups of generation {stored_generation}, and this replica is in generation {source_generation}; \
+         a failover forks the log, so keep them, and back up each site to a location of its own",
+        path.display()
+    )]
+    WrongGeneration { path: PathBuf, stored_generation: u32, source_generation: u32 },
+    #[error(
+        "{} is of the site that a failover has replaced, and another directory is of the new site; pass only the \
+         directories of one site",
+        .0.display()
+    )]
+    ReplacedSite(PathBuf),
     #[error("op {0} does not continue the log before it")]
     BrokenChain(OpNumber),
     #[error(

@@ -73,6 +73,27 @@ impl Repository {
         self.catalog.metadata.as_ref()?.membership.as_ref()
     }
 
+    /// Fails if a failover separates the backups from a source with `membership`. Both sites have the cluster's id, and
+    /// across a gap no hash chain would show that their logs have forked.
+    pub(super) fn check_generation(
+        &self,
+        membership: Option<&Membership>,
+    ) -> Result<(), BackupError> {
+        let stored_epoch = (self.find_membership().map(Membership::get_epoch))
+            .or_else(|| Some(self.catalog.find_head()?.epoch));
+        let generations = [stored_epoch, membership.map(Membership::get_epoch)]
+            .map(|epoch| Some(epoch?.get_generation()));
+        match generations {
+            [Some(stored_generation), Some(source_generation)]
+                if stored_generation != source_generation =>
+            {
+                let path = self.storage.get_location().to_path();
+                Err(BackupError::WrongGeneration { path, stored_generation, source_generation })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Reads the name of that cluster's state machine, which is empty if it had none.
     pub fn read_state_machine_name(&self) -> Result<StateMachineName, BackupError> {
         if let Some(metadata) = &self.catalog.metadata {
@@ -175,6 +196,7 @@ impl Repository {
         };
         check_cluster(&path, catalog.cluster_id, config.cluster_id)?;
         let mut repository = Self::new(Arc::clone(&storage), catalog, copies, Some(lock));
+        repository.check_generation(membership.as_ref())?;
         if state_machine.is_empty() {
             state_machine = repository.read_state_machine_name()?;
         }

@@ -79,6 +79,23 @@ pub struct Survivors {
     skipped_ops: Vec<RangeInclusive<OpNumber>>,
 }
 
+/// Fails if a failover has replaced the log of one of `survivors`. Each has a membership, and whether it is empty.
+fn check_same_site(
+    survivors: &[Survivor],
+    memberships: &[(Membership, bool)],
+) -> Result<(), BackupError> {
+    for (survivor, (own, is_empty)) in survivors.iter().zip(memberships) {
+        let is_replaced_by = |(other, _): &(Membership, bool)| {
+            other.get_epoch().get_generation() > own.get_epoch().get_generation()
+                && !own.is_promoted_by(other, survivor.replica)
+        };
+        if !is_empty && memberships.iter().any(is_replaced_by) {
+            return Err(BackupError::ReplacedSite(survivor.data_directory.clone()));
+        }
+    }
+    Ok(())
+}
+
 impl Survivors {
     /// Reads and verifies the checkpoints and logs of `data_directories`, which belong to the cluster `config`.
     pub fn read_directories(
@@ -134,6 +151,7 @@ impl Survivors {
             memberships.push((membership, verification.is_empty));
             readers.push(reader);
         }
+        check_same_site(&source_directories, &memberships)?;
         let chunks = read_directories(readers.iter().map(|reader| &reader.metadata), None)?;
         let initial_states = InitialStates::compute(config.cluster_id)?;
         let chunks = initial_states.add_chunks(chunks);

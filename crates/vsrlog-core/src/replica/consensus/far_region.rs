@@ -163,6 +163,14 @@ impl Replica {
         }
     }
 
+    /// At the primary of a cluster with a far region, returns the number of committed ops that are not known to be kept.
+    pub(in crate::replica) fn find_far_lag(&self) -> Option<u64> {
+        let kept_op = self.consensus.find_primary()?.far_limits.kept_op?;
+        // The acknowledgements of a new view count only from its `ViewStart` entry on.
+        let kept_op = kept_op.max(create_context!(self).find_far_commit()?);
+        Some(self.consensus.get_commit().count_since(kept_op))
+    }
+
     /// Returns the last op before the last failover, while the view table of the log reaches back to it.
     pub(in crate::replica) fn find_failover_op(&self) -> Option<OpNumber> {
         let lowest_view = self.get_epoch().get_lowest_view();
@@ -182,6 +190,10 @@ impl Replica {
     ) -> OperatorResult {
         let current = self.consensus.get_membership().clone();
         let is_detaching = replicas == ReplicaSet(0);
+        // Only the groups of a deployment sleep, and they would not renew the lease meanwhile.
+        if self.config.sleeps_when_idle && !is_detaching {
+            return Err(ChangeRefusal::FarRegionOfGroup.into());
+        }
         let deadline = self.get_now() + self.config.get_health_timeout();
         // If commits wait for the far region, the checks below cannot pass before this.
         if is_detaching

@@ -369,7 +369,8 @@ impl StateManager {
                 (summary.archived_end, *id == context.consensus.get_primary())
             });
         let own_history = [(context.id, self.history.summary)];
-        let deleted_ends = context.iter_peer_histories().chain(own_history);
+        let deleted_ends = (context.iter_peer_histories().chain(own_history))
+            .map(|(id, summary)| (id, summary.get_computed_deleted_end()));
         let command = HistoryCommand {
             worker_id: name,
             budget_bytes: context.config.get_kept_history_bytes(),
@@ -381,9 +382,7 @@ impl StateManager {
             peer_damaged_object_end: (context.iter_peer_histories())
                 .map(|(_, summary)| summary.damaged_object_end)
                 .fold(0, u64::max),
-            deleted_end: (context.consensus.get_membership()).find_replicated_value(
-                deleted_ends.map(|(id, summary)| (id, summary.get_computed_deleted_end())),
-            ),
+            deleted_end: context.consensus.get_membership().find_kept_value(deleted_ends),
             unapplied_deleted_end: self.get_unapplied_deleted_end(context),
             first_peer_number: (context.iter_peer_histories())
                 .filter(|(_, summary)| summary.complete_end > summary.get_dropped_end())

@@ -57,6 +57,7 @@ pub(super) fn encode_status(
     let disk = status.disk.unwrap_or_default();
     let memory = status.memory.unwrap_or_default();
     let (session_count, max_session_count) = status.sessions.unwrap_or_default();
+    let far_region = status.membership.find_far_region();
     #[rustfmt::skip]
     let gauges: [(_, _, u64); _] = [
         ("ready", "Whether it is ready", status.is_ready().into()),
@@ -71,6 +72,10 @@ pub(super) fn encode_status(
         ("checkpoint_op", "The op of its latest checkpoint", status.checkpoint.head.op.0),
         ("trimmed_op", "The op after which its log starts", status.trimmed_op.0),
         ("members", "The voters and standbys of its membership", status.membership.get_members().len() as u64),
+        ("far_region_standbys", "The standbys of the attached far region, or 0", far_region.map_or(0, |region| region.replicas.count_replicas() as u64)),
+        ("far_region_lag_ops", "The committed ops that a failover might lose if it is the primary, or 0", status.far_lag_op_count.unwrap_or(0)),
+        ("far_region_lag_limit_ops", "The most ops that a failover may lose, or 0", far_region.map_or(0, |region| region.max_lag_ops.min(i64::MAX as u64))),
+        ("failovers", "The failovers to a far region before its epoch", status.membership.get_epoch().get_generation().into()),
         ("linked_replicas", "The peers with which it exchanges heartbeats", status.linked_replicas.len() as u64),
         ("degraded", "Whether it delays messages far more than its peers do, or lacks its cores", status.is_degraded.into()),
         ("damaged_ops", "The entries that await repair", status.damaged_op_count),
