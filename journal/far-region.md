@@ -56,25 +56,62 @@ it. The old site answers stale reads and subscriptions until it meets the new on
 
 | Test | Covers |
 |---|---|
-| `hazards::far_region`, 15 scripts with a round trip of 70 ms | The bound across restarts, detaching, both modes of a failover, the lease, lost sessions, a late and an erased standby, rejoining, switching back, a second failover, and exactly one copy on the link |
+| `hazards::far_region`, 19 scripts with a round trip of 70 ms | The bound across restarts, detaching, both modes of a failover, the lease, lost sessions, a late and an erased standby, rejoining, switching back, a second failover, and exactly one copy on the link |
 | Its random script | Restarts and partitions before a failover. It runs 12 seeds, or `VSRLOG_FAR_SEED_COUNT`; 400 passed. |
 | The simulator's checkers | The bound of each request, and that no op is lost which a far standby has committed. They rewind to the kept op at a failover. |
 | `far-*.patch` | Five planted bugs, each of which fails its test |
 | `cluster::membership`, three tests | A running client across a failover, a consumer of a lost op, rejoining, switching back and detaching, over QUIC |
-| `binary::far_region` of `fernhollow` | The commands and the listing, with processes |
+| `binary::far_region` of `fernhollow` | The commands, the listing, `status`, and the refusal to combine both sites, with processes |
+| `test_far_region.py` | A running Python client, and a consumer of a lost transfer |
+| `reproductions/region/`, tag `manual` | The scenario below |
 
-## What remains, in order
+## What both sites share
 
-1. Run the whole CI. Besides the tests above, only these have run: the simulator's tests without the fixed seeds, 500 seeds, the tests of `vsrlog-format`,
-   `vsrlog-core` and `vsrlog-client-core`, and those of membership, commands, backups and old formats. Six older planted bugs were regenerated, and not run again.
-2. **Nothing is measured with real processes:** the p99 at 150,000 transfers/s, the link's bytes, the time of a failover, and `mission`. The harness has only three zones and
-   six voters, and needs standbys and a `failover` fault. The peers' median round trip enters every timeout, so a far region with half of the members raises them.
-   Heartbeats are not relayed. Repairs and state transfers do not prefer the own region.
-3. Check a backup location and an archive that both sites have written. The cluster id is the same, and the logs fork. Use a new backup location after a failover until then.
-4. A consumer of a lost op gets `RolledBack`, whose text does not name a failover. A bare op, as in `read_at`, gets a second meaning. While the old site is down, a subscription
-   to a trimmed op times out, because `Trimmed` needs an answer from every member.
-5. Add far regions to the simulator's random driver, with six voters, demotions and disk faults, and to the model check.
-6. Show the far region and its lag in the `status` table and the metrics. A standby that waits for its far peers after a restart reports that it is catching up.
-7. Groups of a deployment are untested. Their catalog does not know of a far region, and a sleeping group has no lease.
-8. Python, Go and Java get the client's behavior from the shared core, untested, and have no calls to attach or fail over.
-9. Allow changes of members and versions while attached. One command could replace the three that list the lost transfers.
+| Shared | Danger | Rule |
+|---|---|---|
+| A backup location | The hash chain shows a fork only without a gap, and under load most backups have one. The old site's checkpoint could become the latest. | A location has one generation. Continuing it when its head was kept would need a proof across the gap, and was not built. |
+| The objects of an archive | None. A segment's name hashes all earlier segments, so the forks have different names. | |
+| A deletion in an archive | It goes by segment number, so a deletion that the failover loses would delete the new site's history. A far standby with a full disk would also adopt it. | It waits for a majority of the far region. |
+| `force-new-cluster` | Chains do not mix, but the old site's records of `keep-state` and of memberships would count. | It refuses directories of both sites. |
+
+A bare op still gets a second meaning. Filling the lost range with empty entries would end that, but the membership after a failover must not depend on the bound,
+which can change while attached, and a view change would have to know where the range ends. The manual states the limit.
+
+## With real processes
+
+`reproductions/region/failover.py` runs six voters and three standbys 70 ms apart, with three Python clients at 150,000 transfers/s in batches of 8,000, 100,000 accounts and a bound of 20 ops.
+It compares the export and every account's totals with what the clients sent. These are single runs, on 32 cores with a load average of 70 to 300.
+
+| | The voters are killed | The regions are partitioned, and clients reach both |
+|---|---|---|
+| `failover` | 4.4 s | 3.5 s |
+| From the fault to a new confirmed batch | 4.9 and 5.0 s | 6.2 s |
+| Lost | Verified only at 24,000 transfers/s: nothing | 12 of 2,700 batches. The list has exactly their 96,000 transfers. |
+| Rejoining and switching back | 67 s | 97 s, without a loss |
+
+The partition showed two faults that no test had, because the tests stop the old site or cut the clients off from it:
+
+- `failover` timed out although it had succeeded. The operator's client accepted any primary that a quorum confirms, and the old site's answers arrive first.
+- A client kept only its entry point and its spare, which can both be in the old site, and it kept that site's primary and entry points. It now stays connected to one far standby, and forgets both at a failover.
+
+**The link misses the aim of 1.3 copies.** The figure has both directions, the clients' packets, and IP and UDP headers, and is divided by the encoded requests, 6.4 MB/s.
+
+| Heartbeats across the link | Bytes per byte of requests |
+|---|---|
+| At every tick | Not run with these requests. They alone were 2.7 MB/s, which would give about 1.5. |
+| Every 20 ms, except on the primary's links | 1.34, 1.36, 1.48 |
+| Also on those, unless they are urgent | 1.45 |
+
+In one run, full packets were 1.1 copies, and 3,100 small packets per second were 0.25. On a loaded machine some heartbeat is always overdue, so the last change could gain nothing there. Its gain on an
+idle machine is an estimate: 1,800 instead of 2,700 heartbeats per second, or about 1.27 copies. Relaying the heartbeats would remove most of the rest.
+
+**The p99 is not measured**, because that needs an idle machine. `latency.py` runs `mission` alternately without and with the far region. The far region's round trip is in no voter's timeout, which takes the median of the voters only.
+
+## What remains
+
+1. Far regions in the simulator's random driver, with six voters, demotions and disk faults, and in the model check.
+2. Catching up across the link has a window of 2 MiB, and reached 13 MB/s for each replica. Repairs and state transfers do not prefer the own region.
+3. A standby that waits for its far peers after a restart reports that it is catching up. `Trimmed` needs an answer from every member.
+4. Groups of a deployment refuse a far region. Their catalog does not know of one, and a sleeping group has no lease.
+5. Go and Java get the client's behavior from the shared core, untested.
+6. Allow changes of members and versions while attached. One command could replace the three that list the lost transfers.
