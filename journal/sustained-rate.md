@@ -67,9 +67,12 @@ each build with three replicas, in which threads without a change differed by 5 
 |---|---|---|---|---|
 | Three replicas, 8,000,000 offered, before | 5,780,000 | 616, 11,551 | 0.6 | 1,037 ns, 83 bytes |
 | The same, after | 5,840,000 | 496, 9,167 | 0.3 | 1,053 ns, 79 bytes. The bytes depend on which checkpoints fall into the window. |
-| Three replicas, 20% holds and 30% references, 4,000,000 offered for 6 s | 1,800,000 | 4,989, 9,855 | 0.05 | Not profiled |
+| Three replicas, 20% holds and 30% references, 4,000,000 offered for 6 s | 1,800,000 | 4,989, 9,855 | 0.05 | |
 | `peak`, 20 s | The full rate | 25, 2,284 | 1.3 | |
 | `peak_failover`, 30 s | The full rate | 12, 4,743 | 1.2 | A gap of 21 ms, and catch-up in 10 s |
+
+With holds and references, the limit is still the serial apply thread, which may take 250 ns for 4,000,000 transfers/s. `peak_benchmark` with that mix and 10 million accounts, on the busy machine,
+gave it 324 ns of processor time and 463 of wall time. The decisions took 94 and their prefetches 58. The stage after it took 138. The dedicated run was not profiled.
 
 An earlier build had a p99 of 26 ms in `peak`, with 0.35 cores of steal. These runs had no control, so they do not show whether the host or a change has caused the difference.
 
