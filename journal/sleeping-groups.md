@@ -47,5 +47,7 @@ In the simulator, a link carried 373 heartbeats in 300 s before, and 55 with sle
 
 **This size is not reached.** Three nodes on a machine with other load had opened 9,726 groups each after 5 minutes, when the run was ended. A node then had 1.2 GiB of anonymous memory, which is 127 KiB for each group. Its idle processor time and a kill were not measured.
 
-The start is quadratic. Half of its time is in `find_record_with_added_voters`, which lists the runtime directory for each group, and the three nodes had 30,000 restart records there. That needs an index by group, or a directory for each.
+The start was quadratic. Half of its time was in `find_record_with_added_voters`, which listed the runtime directory for each group, and the three nodes had 30,000 restart records there. A node now lists it once into an index,
+and scans its replicas only when their number has doubled. **The gain is not measured.** With 3,000 groups and a load average of up to 260, neither build finished the example in 80 s, and the new one did not even report that all groups served, which the old one did after 54 s.
+With 1,000 groups and a load average of 170 to 300, all groups served 1 to 13 s after a kill, with either [target delay](scaling.md#why-a-busy-group-fell-behind). Why starved nodes can take that long was not traced.
 By the figures for 1,000 groups, the appends after a kill would alone take 700 ms, against a limit of 500.
