@@ -32,3 +32,4 @@ pub mod stage_records;
 pub mod storage;
 pub mod timeline;
 pub mod types;
+pub mod exp;
