@@ -32,4 +32,3 @@ pub mod stage_records;
 pub mod storage;
 pub mod timeline;
 pub mod types;
-pub mod exp;

@@ -50,7 +50,6 @@ impl PollingWindow {
 
     /// Repeats `find_work` while the window is open, and returns its first result. After `None`, the caller sleeps.
     pub fn poll_work<T>(&self, find_work: impl FnMut() -> Option<T>) -> Option<T> {
-        if self.is_open(Instant::now()) && vsrlog_format::exp::is_on("nowal") && thread::current().name().is_some_and(|name| name.contains("wal")) { return None; }
         self.poll_with_clock(Instant::now, find_work)
     }
 

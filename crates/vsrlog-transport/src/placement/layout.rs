@@ -49,7 +49,7 @@ impl Layout {
             CoreRole::Apply => APPLY_INDEX,
             CoreRole::LogWriter => LOG_WRITER_INDEX,
             CoreRole::ClientNetwork(number) => {
-                if vsrlog_format::exp::is_on("spare") { select_cyclically(spare_indexes, number) } else { select_cyclically(LOG_WRITER_INDEX..self.cores.len(), number) }
+                select_cyclically(LOG_WRITER_INDEX..self.cores.len(), number)
             }
             CoreRole::Helper(number) => {
                 select_cyclically(spare_indexes.chain([LOG_WRITER_INDEX]), number)

@@ -75,7 +75,7 @@ impl PollingPolicy {
     }
 
     pub(super) fn set_exclusive_cores(&mut self, has_exclusive_cores: bool) {
-        self.has_exclusive_cores = has_exclusive_cores && !vsrlog_format::exp::is_on("nopoll");
+        self.has_exclusive_cores = has_exclusive_cores;
     }
 
     fn allows_sparse_polling(&self) -> bool {
@@ -86,7 +86,7 @@ impl PollingPolicy {
     /// Records a message that [precedes an append](precedes_append), and returns the end of the polling window if that
     /// changes.
     pub(super) fn record_request(&mut self, now: Instant) -> Option<Instant> {
-        if !self.allows_sparse_polling() || vsrlog_format::exp::is_on("noearly")
+        if !self.allows_sparse_polling()
             || self.is_awaiting_commit
             || now < self.request_end_time
             || self.request_window_count >= MAX_REQUEST_WINDOWS_PER_APPEND
