@@ -51,6 +51,19 @@ The table's last row made every 32nd record write 128 KiB more, which saved abou
 
 That was not adopted. It is another kind of write to the active segment, and would help only a log's first seconds.
 
+## The final code
+
+These runs were on a contended host, and did not alternate. Cells have the p50 in ms of three runs of 1 s in memory, or of six consecutive periods of 4 s on disk. They are too noisy to confirm or refute the remaining 0.02 to 0.05 ms.
+
+| | `0230f188` | With polling across digests |
+|---|---|---|
+| Append in memory, through the primary | 0.34, 0.35, 0.34 | 0.39, 0.35, 0.31 |
+| Transfer in memory, through the primary | 0.55, 0.47, 0.47 | 0.46, 0.46, 0.44 |
+| Append on disk, through a backup | 1.30, 1.41, 1.38, 1.29, 1.40, 1.34 | 1.32, 1.25, 1.29, 1.31, 1.26, 1.13 |
+| Transfer on disk, through a backup | 2.55, 2.19, 2.22, 2.45, 2.49, 1.98 | 1.47, 1.41, 1.42, 1.43, 1.37, 1.31 |
+
+The last row's difference is probably the host's. The runs on disk were meant to show the gain after the first segment, but reached its end only in their last period.
+
 ## What stands in the way
 
 - **Two ordered, synced writes** take about 0.5 ms of an append and 0.75 ms of a transfer, whose six replicas share the disk. [Both are required](one-serial-write.md), and `ultima_cluster` has one.

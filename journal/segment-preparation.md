@@ -44,3 +44,5 @@ A lower fixed rate was not tried, because it fills only the start of each segmen
 
 The bytes are from `/proc/diskstats` in periods of 2 s. **Neither run had the stalls, so only the saving in bytes is shown, and no gain in latency.**
 The cost is that the segment in use at the end of a burst is unfilled. Its writes take about [0.2 ms longer](lone-requests.md#the-first-segment), for up to 9 s of `mission`.
+
+On a contended host, a later run with the pause wrote about 6 GiB and still had batches of 34 to 72 ms in its first nine seconds. So the pause does not end such stalls on every host.
