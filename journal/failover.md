@@ -134,6 +134,9 @@ A script shows it. That it caused the waits of 280 and 809 ms in `failover_crash
 | Defer the entry by a size, like a regular one | Under a low load, one stalled checkpoint would keep the restarted replica from ever serving. |
 | **Defer it until the entry points have saved the previous checkpoint, for at most the health timeout** | Used. They are told meanwhile to write at full speed. The restarted replica votes as before, and can take clients up to 2 s later. |
 
+One later run of `failover_crash` on a dedicated machine, with 40 million accounts in memory at 1,000,000 transfers/s, met all bounds. Its gaps were 8.1 to 11.1 ms, and the longest waits 34, 41, 23, 21 and 21 ms.
+It had other changes too, among them [the limit of excluded entry points](degraded-replicas.md#starved-replicas), so it does not isolate this gain.
+
 An entry point still waits between its save and its adoption of a checkpoint, which took 4 to 400 ms under single transfers.
 
 ## Three scenarios at full size
