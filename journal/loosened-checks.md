@@ -448,7 +448,7 @@ The author of the changes wrote this table. [Reproductions in CI](reproductions-
 | `payments-6` | Replaced. It required a median lag of 0, although a primary may have committed an op that it has not applied. Each of 9 reports now needs a later commit at the distant replica, and exactly the primary's own lag. It reads the JSON instead of the table. |
 | `break3-disks-1` | `max_clock_offset_ms` is 10 s instead of 0.5 s, so that pauses of the host do not hide the age of the records. The verdict is unchanged. |
 | `records_and_backups_of_the_first_release_*` | It waits until the archive has all bytes that the checkpoint must cover, 5,034 KiB. It asserted 5,120 KiB, which depends on the checkpoint's position. |
-| `operator-2`, `recovery-5`, `datapath-8`, `storage-2`, `break-final-3`, `core1-2` | A timeout of the setup grew. |
+| `operator-1`, `operator-2`, `recovery-5`, `datapath-8`, `storage-2`, `break-final-3`, `core1-2` | A timeout of the setup grew. |
 | `checker.py` | **Restored.** A hold must have no expiry time without a timeout, and otherwise none before its deadline. |
 | 18 scripts | They are repeated after a missed trigger, which was a setup error, and still is after four attempts. |
 

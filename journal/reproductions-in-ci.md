@@ -42,21 +42,24 @@ With 403 scripts, each run of CI had about two unexpected outcomes, different on
 | `groups-2` | The drain also shrinks the catalog, which changes the least loaded node. The move had another target in 7 of 14 runs. | The group and its target have nodes without the catalog. 20 of 20 runs reached the trigger. |
 | `core1-1` | Its low limit on retained replies also dropped the reply to a call of the setup. | That call is repeated. |
 | `payments-6` | It took a real lag of one op for the bug. | [It compares with the exact value.](loosened-checks.md#restored-checks-and-changed-setups) |
-| `break3-disks-1` | The product: if the primary's pauses since its last entry add up to over 1 s, none of that idle time counts toward ages. 4 of 10 runs failed at a load of 300. | Not fixed, and a known issue. The mark before such a step could keep the running time. With a larger tolerance, 8 of 8 runs passed at a load of 370. |
+| `break3-disks-1` | The product: if the primary's pauses since its last entry add up to over 1 s, none of that idle time counts toward ages. 4 of 10 runs failed at a load of 300. | Not fixed, and a known issue. The mark before such a step could keep the running time. With a larger tolerance, 8 of 8 runs passed at a load of 370, but a later one failed, and so did 5 of 6 with a replica that was paused 90% of the time. So that is not the only cause. By reading, any step loses the idle time if the pipeline is not empty, because its mark is then omitted. The script now has the tag `low-load`. |
 
 Some setups must win a race, against a view change or a timer of 3 ms. Such a script now prints `trigger missed`, and the runner repeats it up to four times.
 Repeating every setup error was rejected, because a hang of the product often shows as one. A repetition is no substitute for a cause: `groups-2` would have missed four times in 6% of the runs.
 
-Three verdicts that are a delay or a rate failed under load: `datapath-9` at a load of 100 and of 300, `break2-clients-1` at 240, and `datapath-3` at 300.
-The others of that kind passed: `datapath-1`, `-1b`, `-1c`, `-4`, `-5`, `-8`, `-11`, `-12` and `-13`, `clients-11` and `reports-6`, among scripts with a plain timeout. All remain in CI with their limits.
+Five verdicts that are a delay or a rate failed under load: `datapath-9` at a load of 100 and of 300, `break2-clients-1` at 240, and `datapath-3`, `datapath-8` and `ledger-8` at about 300.
+The others of that kind passed: `datapath-1`, `-1b`, `-1c`, `-4`, `-5`, `-11`, `-12` and `-13`, `clients-11` and `reports-6`, among scripts with a plain timeout. All remain in CI with their limits.
 At a load of 300, the setups of `datapath-7`, `limits-3` and `ledger-8` also exceeded a client's timeout. They are unchanged.
+
+`protocol-3c` once got a **wrong answer** at a load of 275, before `011a0865`: two upgraded replicas served a state that the old one contradicts. It passed 24 of 24 runs after that commit, 16 at a time on one core.
+Whether that commit removes the cause is not established, because an old replica that lags is still not awaited.
 
 ## Duration
 
 | Part | Before | Change |
 |---|---|---|
 | 396 concurrent scripts, 8,050 s in sum | 16 jobs, on 8 cores on average | 24 jobs |
-| Seven `exclusive` scripts | 264 s, one at a time | All passed at a load of 120, so they run together, with `datapath-9` and `break2-clients-1`, under the tag `low-load`. |
+| Seven `exclusive` scripts | 264 s, one at a time | All passed at a load of 120, so they run together, with four that failed under load, under the tag `low-load`. |
 | Five earlier releases | Each compiled the same versions of the dependencies | The others start from a copy of the first one's target directory. A wheel that no script used is not built. |
 | The tests' build | Included 56 examples that no test starts | `--tests` omits them. |
 

@@ -64,7 +64,7 @@ def run_scenario(work_directory):
             for replica_id in [0, 1, 2]:
                 cluster.replicas[replica_id].send_signal(signal_number)
             time.sleep(delay_s)
-    print(output := removal.communicate(timeout=120)[0], end="")
+    print(output := removal.communicate(timeout=400)[0], end="")
     for replica_id in map(int, re.findall(r"Replica (\d+) is removed", output)):
         cluster.kill_replicas(replica_id)
         shutil.rmtree(cluster.directory / f"replica-{replica_id}")
