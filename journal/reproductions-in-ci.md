@@ -52,14 +52,14 @@ The others of that kind passed: `datapath-1`, `-1b`, `-1c`, `-4`, `-5`, `-11`, `
 At a load of 300, the setups of `datapath-7`, `limits-3` and `ledger-8` also exceeded a client's timeout. They are unchanged.
 
 `protocol-3c` once got a **wrong answer** at a load of 275, before `011a0865`: two upgraded replicas served a state that the old one contradicts. It passed 24 of 24 runs after that commit, 16 at a time on one core.
-Whether that commit removes the cause is not established, because an old replica that lags is still not awaited.
+The cause remains: with the old replica paused for 1 s at the request, 2 of 3 runs failed, and with pauses of up to 0.3 s none of 9. It is a known issue, and the script has the tag `low-load`.
 
 ## Duration
 
 | Part | Before | Change |
 |---|---|---|
 | 396 concurrent scripts, 8,050 s in sum | 16 jobs, on 8 cores on average | 24 jobs |
-| Seven `exclusive` scripts | 264 s, one at a time | All passed at a load of 120, so they run together, with four that failed under load, under the tag `low-load`. |
+| Seven `exclusive` scripts | 264 s, one at a time | All passed at a load of 120, so they run together, with five that failed under load, under the tag `low-load`. |
 | Five earlier releases | Each compiled the same versions of the dependencies | The others start from a copy of the first one's target directory. A wheel that no script used is not built. |
 | The tests' build | Included 56 examples that no test starts | `--tests` omits them. |
 
