@@ -1,9 +1,50 @@
 # The length of the manual, and two reader checks
 
-The goal for `docs/` was 35,000 words, to be reached by saying each thing once and not by compressing sentences. **It is missed.**
+## The manual of release 0.3.0
+
+`docs/` had grown to 66,990 words, and the goal was about 38,000. **It is missed by 7%,** and about 10,500 of the removed words
+were moved to rustdoc and not deleted. A model rewrote the pages, and no second reader has checked them.
+
+| Words by `wc -w`, with code and table markup | At `cc51f048` | After | Budget |
+|---|--:|--:|--:|
+| Start: tutorial, ledger, concepts | 4,514 | 3,547 | 3,000 |
+| Build: state machines, groups, payments, grants, bindings | 14,294 | 9,641 | 7,000 |
+| Operate, with 1,007 new words on the far region | 8,439 | 6,762 | 6,000 |
+| Guarantees | 5,197 | 3,168 | 1,800 |
+| Upgrade | 0 | 727 | 800 |
+| Reference: configuration, benchmarks, comparison, known issues | 9,227 | 8,047 | 5,000 |
+| Internals | 25,319 | 8,758 | 10,000 |
+| All pages of `docs/` | 66,990 | 40,650 | 38,000, with the new features |
+| `README.md` | 1,128 | 759 | 700 |
+| `CHANGELOG.md` | 7,805 | 4,133 | |
+
+Outside the upgrade page and the changelog, the pages named an old release 45 times. The 15 that remain are in `benchmarks.md`,
+which has to say what was measured.
+
+| Cut | Where it is now |
+|---|---|
+| Byte layouts, the scenario keys, the time protocol, and the function behind each safety rule | The documentation of the module that implements each |
+| The rules of optional methods, the options of commands, and the mechanisms that only affect speed | Rustdoc and `--help` had them already. |
+| Limits and bugs of old data | `upgrade.md` |
+| Limits that both `guarantees.md` and `known-issues.md` stated | One of the two |
+| The lists of single fixes of earlier releases, steps that a later release made obsolete, and old figures of Go, Java and the embedded store | Commit `cc51f048` |
+
+What remains above the budget is mostly the examples that tests run (3,500 words of code), the result codes, the configuration keys, the open bugs,
+and the limits of the promises. Dropping a limit would widen its promise.
+
+A script compared every name and option in backticks, every symptom and every link with the source, and the shell examples of `ledger.md`,
+`payments.md` and `access.md` were run. That and a comparison with `0230f188` found these errors:
+
+- The changelog listed groups and `stages` under `0230f188`, which has neither.
+- The example of `access.md` withdrew its own permission before its last command.
+- `testing.md` counted about 200 planted bugs, and there are 254.
+
+## An earlier attempt
+
+The goal for `docs/` was then 35,000 words, to be reached by saying each thing once and not by compressing sentences. **It was missed.**
 One reader (a model that had not seen the source) made both checks and the edits.
 
-## What was cut
+### What was cut
 
 | Words by `wc -w`, with code and table markup | At `252d3a8a` | After |
 |---|--:|--:|
@@ -29,7 +70,7 @@ beside the command that needs it, or unrelated. `guarantees.md` grew, because it
 | The encoding of values, and the plain log's blocks | They are released formats, and no structure defines them. |
 | Moving the internals out of `docs/` | It would change the count and nothing else. |
 
-## The README and the tutorial
+### The README and the tutorial
 
 The reader followed both in a new clone of `252d3a8a`, with four build jobs and with the tutorial's data on tmpfs. It read both pages before
 any source. The tutorial, the README's example, the demo and both installations worked as written. The README's command for all tests was not run.
@@ -42,7 +83,7 @@ Every shell example of `ledger.md`, `payments.md`, `operations.md` and `configur
 - It did not say that all commands need one shell, or where the columns of `status` are explained.
 - The README did not say that the demo first builds for minutes. That took 7.5 minutes on a busy machine.
 
-## The safety rules
+### The safety rules
 
 The reader compared each of the 54 rules of `protocol.md` with the bodies of the functions that it names, after the replica had been divided
 into parts. This was a search for the enforcing code and not a proof, and it followed only some of the calls. Every rule was found.
