@@ -16,6 +16,7 @@ the tag `manual` runs only if it is named by its id.
 import argparse
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -140,9 +141,11 @@ def run_script(reproduction: Reproduction, is_control: bool) -> str:
 
 def has_expected_outcome(reproduction: Reproduction, is_control: bool) -> bool:
     """Run the script, and return whether it passes or shows a known issue."""
-    for _ in range(MAX_ATTEMPT_COUNT):
+    for attempt in range(MAX_ATTEMPT_COUNT):
         if (outcome := run_script(reproduction, is_control)) != "missed":
             break
+        log_path = get_log_path(reproduction.bug_id, is_control)
+        shutil.copy(log_path, log_path.with_suffix(f".missed-{attempt}.log"))
     may_fail = "known-issue" in reproduction.tags and not is_control
     return outcome == "passed" or (outcome == "failed" and may_fail)
 

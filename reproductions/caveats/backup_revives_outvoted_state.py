@@ -42,7 +42,7 @@ def check_restores():
     cluster.set_disk_fault([0, 1], "slow_chunks")
     cluster.run_command("submit", 100)
     # A checkpoint without a digest is saved after a minute.
-    wait_until(lambda: cluster.get_checkpoint_op(2), 80, "replica 2 saved no checkpoint")
+    wait_until(lambda: cluster.get_checkpoint_op(2), 240, "replica 2 saved no checkpoint")
     print(
         cluster.run_command(
             "backup", "create", join_path("backups"), "-r", 0 if IS_CONTROL else 2, check=False

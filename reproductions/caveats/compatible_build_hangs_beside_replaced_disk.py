@@ -31,7 +31,7 @@ def check_start(is_confirmed):
         commit = cluster.get_status()["commit"]
         cluster.run_command("checkpoint", check=False)
         # A checkpoint without a digest is saved after a minute.
-        wait_until(lambda: cluster.get_checkpoint_op(2) >= commit, 90, "no checkpoint")
+        wait_until(lambda: cluster.get_checkpoint_op(2) >= commit, 240, "no checkpoint")
     cluster.stop_replicas([1, 2])
     shutil.rmtree(cluster.get_data_directory(1))
     os.mkdir(cluster.get_data_directory(1))

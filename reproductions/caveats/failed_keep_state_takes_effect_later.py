@@ -23,8 +23,10 @@ def check_balance(case):
     cluster.stop_replicas(range(3))
     for replica in range(3):
         cluster.start_other_build(replica, FEE="7")
-    if cluster.read_from(0, VSRLOG_TIMEOUT_MS="3000"):
+    if (balance := cluster.read_from(0, VSRLOG_TIMEOUT_MS="3000")) == "100":
         raise SetupError("trigger missed: a checkpoint has covered the request before the crash")
+    if balance is not None:
+        raise ProductFault(f"the changed build answers {balance} without `keep-state`")
     chosen = (cluster.find_primary() + 1) % 3
     others = [replica for replica in range(3) if replica != chosen]
     cluster.stop_replicas(others)

@@ -163,6 +163,11 @@ def check_cases(check_case, cases):
             results.append(f"{case}: {check_case(case)}")
         except ProductFault as fault:
             faults.append(f"{case}: {fault}")
+        except SetupError as error:
+            # A repetition after a missed trigger must not discard the fault of an earlier case.
+            if not faults:
+                raise
+            results.append(f"{case}: {error}")
     if faults:
         print(*results, sep="\n")
         raise ProductFault("; ".join(faults))

@@ -46,7 +46,7 @@ def check_balance(case):
     cluster.set_disk_fault([1, 2], "slow_chunks")
     cluster.run_command("submit", 100)
     # A checkpoint without a digest is saved after a minute.
-    wait_until(lambda: cluster.get_checkpoint_op(0), 90, "replica 0 saved no checkpoint")
+    wait_until(lambda: cluster.get_checkpoint_op(0), 240, "replica 0 saved no checkpoint")
     cluster.stop_replicas(range(3))
 
     created = create_service("balance", f"{case}-new")

@@ -77,7 +77,7 @@ def check_export():
 
 def find_fault():
     signal.signal(signal.SIGALRM, signal.default_int_handler)
-    return "; ".join(filter(None, [check_subscription(), check_export()]))
+    return check_subscription() or check_export()
 
 
 run_reproduction(find_fault)

@@ -65,14 +65,16 @@ def main():
             break
         except vsrlog.Error:
             time.sleep(0.05)
+    else:
+        report_failure("200 posts have failed after the outage")
     service_s = time.monotonic() - start_time - outage_s
-    if view != cluster.get_metric(0, "vsrlog_view"):
-        report_setup_error("trigger missed: a view change has ended the outage")
     if service_s > TIMEOUT_S - 4:
         report_setup_error(f"trigger missed: the service time was {service_s:.1f} s")
     message = f"expected that a hold with timeout_s={TIMEOUT_S} can be posted after at most {service_s:.1f} s of service and {outage_s:.0f} s without any write; the post got {result.name}"
     if result != TransferResult.OK:
         report_failure(message)
+    if view != cluster.get_metric(0, "vsrlog_view"):
+        report_setup_error("trigger missed: a view change has ended the outage")
     return message
 
 

@@ -60,6 +60,8 @@ def check_hold():
             break
         except vsrlog.Error:
             time.sleep(0.05)
+    else:
+        report_failure("200 posts have failed after the outage")
     service_s = time.monotonic() - start_time - outage_s
     has_view_changed = not IS_CONTROL and view != cluster.get_metric(0, "vsrlog_view")
     cluster.kill_replicas()

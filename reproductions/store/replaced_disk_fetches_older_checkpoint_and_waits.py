@@ -30,7 +30,7 @@ def reproduce(is_control):
                 return sum(op > previous_op for op in cluster.list_checkpoint_ops())
 
             # A checkpoint without a digest is saved after a minute.
-            assert wait_until(lambda: count_saved() >= replica_count, 80), "no checkpoint"
+            assert wait_until(lambda: count_saved() >= replica_count, 240), "no checkpoint"
             time.sleep(2)
 
         for replica_id in (0, 2):
