@@ -449,7 +449,7 @@ The author of the changes wrote this table. [Reproductions in CI](reproductions-
 | `break3-disks-1` | `max_clock_offset_ms` is 10 s instead of 0.5 s, so that pauses of the host do not hide the age of the records. The verdict is unchanged. |
 | `records_and_backups_of_the_first_release_*` | It waits until the archive has all bytes that the checkpoint must cover, 5,034 KiB. It asserted 5,120 KiB, which depends on the checkpoint's position. |
 | `operator-1`, `operator-2`, `recovery-5`, `datapath-8`, `storage-2`, `break-final-3`, `core1-2` | A timeout of the setup grew, as in the scripts that wait a minute for a checkpoint without a digest. |
-| `events_are_logged_and_repeated_ones_are_limited` | It waits until all replicas have the kept state, before it stops the only source of that state. |
+| `events_are_logged_and_repeated_ones_are_limited` | It waits until all replicas have the kept state, before it stops the only source of that state. Under load, 9 of 150 runs hung before, and none of 190 after. |
 | `checker.py` | **Restored.** A hold must have no expiry time without a timeout, and otherwise none before its deadline. |
 | 18 scripts | They are repeated after a missed trigger, which was a setup error, and still is after four attempts. An independent reader (a model) found five ways in which a repetition could discard a failure or its log, in `digests-4`, `check_cases`, `break2-sessions-2`, `break2-storage-3`, `break-time-1` and the runner. All are closed. |
 

@@ -57,10 +57,16 @@ async fn events_are_logged_and_repeated_ones_are_limited() {
     let call = client.submit("");
     let count_errors = || count_lines(&["ERROR", "is not deterministic: replies", "replica=0"]);
     wait_until("the divergence is logged", || count_errors() > 0).await;
-    cluster.connect_operator().await.unwrap().keep_state(ReplicaId(2)).await.unwrap();
+    let kept_op = cluster.connect_operator().await.unwrap().keep_state(ReplicaId(2)).await.unwrap();
     call.await.unwrap();
     wait_until("its end is logged", || count_lines(&["results agree again", "replica=0"]) > 0)
         .await;
+    // That precedes the transfer of the kept state, whose only source is replica 2.
+    wait_until("all replicas have the kept state", || {
+        let mut statuses = cluster.iter_replicas().map(|(_, replica)| replica.get_status());
+        statuses.all(|status| status.kept_op == kept_op && status.is_ready())
+    })
+    .await;
 
     cluster.stop_replica(ReplicaId(2)).unwrap();
     while cluster.iter_replicas().any(|(_, replica)| replica.get_status().trimmed_op.0 < 20) {
