@@ -15,6 +15,9 @@ use vsrlog::{
 
 use crate::process::{get_program_name, install_logger, run_async};
 
+/// How long an offline command waits for the catalog if a node has saved the route.
+const SAVED_ROUTE_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// Sets the default of `--timeout-ms`.
 pub(crate) const TIMEOUT_VARIABLE: &str = "VSRLOG_TIMEOUT_MS";
 
@@ -110,11 +113,15 @@ impl GroupArguments {
         Ok(config.to_group_config(route)?)
     }
 
-    /// Makes [`Self::select_group`] use the route that `node` has saved, or else the latest one of any node on this
-    /// machine. If there is no such route, it still asks the catalog.
-    pub(crate) fn select_saved_route(&self, config: &Config, node: Option<NodeId>) {
+    /// If the catalog does not answer quickly, makes [`Self::select_group`] use the route that `node` has saved, or else
+    /// the latest one of any node on this machine.
+    pub(crate) fn select_saved_route(
+        &self,
+        config: &Config,
+        node: Option<NodeId>,
+    ) -> anyhow::Result<()> {
         let Some(name) = self.name.as_ref().filter(|_| self.selection.get().is_none()) else {
-            return;
+            return Ok(());
         };
         let mut groups = Vec::new();
         for (id, _) in
@@ -131,9 +138,19 @@ impl GroupArguments {
         if ids.len() == 1
             && let Some(group) =
                 groups.iter().max_by_key(|group| (group.epoch, group.route.generation))
+            && let Err(error) = self.select_group(config.clone(), SAVED_ROUTE_TIMEOUT)
         {
+            if let Some(vsrlog::ClientError::UnknownGroup { .. }) = error.downcast_ref() {
+                return Err(error);
+            }
+            eprintln!(
+                "warning: the catalog does not answer, so {name:?} is the group {} of this machine's records; \
+                 it may have been deleted or replaced since",
+                group.route.group_id
+            );
             self.selection.get_or_init(|| Box::new((config.clone(), group.to_complete_route())));
         }
+        Ok(())
     }
 
     /// Returns a connector for a result of [`Self::select_group`]. Its clients ask the catalog again if the group moves.

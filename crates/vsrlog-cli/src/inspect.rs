@@ -50,11 +50,11 @@ pub struct InspectArguments {
 }
 
 impl DirectoryArguments {
-    /// If `is_offline`, the route of `--group` is the one that a node on this machine has saved, if there is one.
+    /// If `is_offline`, the route of `--group` can be one that a node on this machine has saved.
     pub(crate) fn load_config(&self, is_offline: bool) -> anyhow::Result<vsrlog::Config> {
         let config = self.config.load_config()?;
         if is_offline {
-            self.group.select_saved_route(&config, self.node.map(NodeId));
+            self.group.select_saved_route(&config, self.node.map(NodeId))?;
         }
         self.group.select_group(config, CATALOG_TIMEOUT)
     }

@@ -198,6 +198,11 @@ pub enum ChangeRefusal {
          run it as a cluster of its own"
     )]
     FarRegionOfGroup,
+    #[error(
+        "only {copy_count} standbys of the far region are known to have the whole history, instead of \
+         {required_count}: wait until they have copied it"
+    )]
+    StandbysLackHistory { copy_count: usize, required_count: usize },
 }
 
 /// Why a client does not request a failover.

@@ -3,9 +3,11 @@
 use std::time::Instant;
 
 use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use vsrlog_client_core::CallError;
 use vsrlog_core::ReplicaStatus;
-use vsrlog_format::operator::{FailoverRefusal, OperatorCommand};
+use vsrlog_format::far_region::FarRegion;
+use vsrlog_format::operator::{ChangeRefusal, FailoverRefusal, OperatorCommand, OperatorError};
 use vsrlog_format::quorum::Membership;
 use vsrlog_format::types::{ReplicaId, ReplicaSet};
 
@@ -20,26 +22,81 @@ impl From<FailoverRefusal> for ClientError {
 
 impl Client {
     /// Makes `standbys` the far region. The voters then admit at most `max_lag_ops` ops beyond those that a majority of
-    /// `standbys` has synced. If that is 0, each commit waits for them.
+    /// `standbys` has synced. If that is 0, each commit waits for them. It returns once that majority has the history, and
+    /// every op that has committed under an earlier bound.
     pub async fn attach_far_region(
         &self,
         standbys: &[ReplicaId],
         max_lag_ops: u64,
     ) -> Result<Membership, ClientError> {
-        self.repeat_command(|membership| {
-            let epoch = membership.get_epoch();
-            if let Some(&replica) =
-                standbys.iter().find(|&&id| membership.find_member(id).is_none())
-            {
-                return Err(CallError::UnknownReplica { replica, epoch }.into());
+        let membership = self
+            .repeat_command(|membership| {
+                let epoch = membership.get_epoch();
+                if let Some(&replica) =
+                    standbys.iter().find(|&&id| membership.find_member(id).is_none())
+                {
+                    return Err(CallError::UnknownReplica { replica, epoch }.into());
+                }
+                let replicas: ReplicaSet = standbys.iter().copied().collect();
+                let is_done = membership.find_far_region().map_or(standbys.is_empty(), |region| {
+                    (region.replicas, region.max_lag_ops) == (replicas, max_lag_ops)
+                });
+                Ok((!is_done).then_some(OperatorCommand::SetFarRegion {
+                    epoch,
+                    replicas,
+                    max_lag_ops,
+                }))
+            })
+            .await?;
+        if let Some(region) = membership.find_far_region() {
+            self.wait_for_far_region(&region).await.map_err(ClientError::into_unknown_outcome)?;
+        }
+        Ok(membership)
+    }
+
+    /// Waits until a majority of `region` has committed what the primary has committed now.
+    async fn wait_for_far_region(&self, region: &FarRegion) -> Result<(), ClientError> {
+        let deadline = Instant::now() + self.timeout;
+        let ReplicaStatus { membership, commit, .. } = self.find_current_status().await?;
+        let epoch = membership.get_epoch();
+        let mut current = ReplicaSet::default();
+        loop {
+            for status in self.list_far_statuses(region).await {
+                let is_same_site = status.head.epoch.get_generation() == epoch.get_generation();
+                if is_same_site && status.head.epoch >= epoch && status.commit >= commit {
+                    current.insert(status.id);
+                }
             }
-            let replicas: ReplicaSet = standbys.iter().copied().collect();
-            let is_done = membership.find_far_region().map_or(standbys.is_empty(), |region| {
-                (region.replicas, region.max_lag_ops) == (replicas, max_lag_ops)
-            });
-            Ok((!is_done).then_some(OperatorCommand::SetFarRegion { epoch, replicas, max_lag_ops }))
-        })
-        .await
+            let lagging = region.replicas.iter().find(|&id| !current.contains(id));
+            match lagging.filter(|_| !region.find_majority_value(|id| current.contains(id))) {
+                None => return Ok(()),
+                Some(replica) if Instant::now() >= deadline => {
+                    return Err(OperatorError::from(ChangeRefusal::NotReady { replica }).into());
+                }
+                Some(_) => self.sleep_for(RETRY_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Returns whether a standby of the far region of `membership` reports a failover since then.
+    pub(super) async fn has_failed_over(&self, membership: &Membership) -> bool {
+        let Some(region) = membership.find_far_region() else { return false };
+        let client = self.with_timeout(STATUS_TIMEOUT);
+        let queries: FuturesUnordered<_> =
+            region.replicas.iter().map(|id| client.get_status(id)).collect();
+        let generation = membership.get_epoch().get_generation();
+        (queries.filter_map(|result| std::future::ready(result.ok())))
+            .take(region.replicas.count_replicas() / 2 + 1)
+            .any(|status| {
+                std::future::ready(status.membership.get_epoch().get_generation() > generation)
+            })
+            .await
+    }
+
+    async fn list_far_statuses(&self, region: &FarRegion) -> Vec<ReplicaStatus> {
+        let client = self.with_timeout(STATUS_TIMEOUT);
+        let results = join_all(region.replicas.iter().map(|id| client.get_status(id))).await;
+        results.into_iter().flatten().collect()
     }
 
     /// Lets the voters commit without the far region. If someone also [fails over](Client::fail_over) to that region,

@@ -352,6 +352,7 @@ fn is_temporary(error: &ClientError) -> bool {
                             | HistoryNotCopied { .. }
                             | ChangeRefusal::CopiesNotVerified { .. }
                             | ChangeRefusal::VotersLackHistory { .. }
+                            | ChangeRefusal::StandbysLackHistory { .. }
                             | ChangeRefusal::NoLinkedSuccessor
                             | ChangeRefusal::ToleranceNeedsMembers { .. }
                             | ChangeRefusal::LogNotImported { .. }

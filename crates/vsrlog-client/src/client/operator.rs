@@ -175,6 +175,8 @@ impl Client {
             let confirmation = self.poll_confirmed_primary(&membership);
             if let Ok(Some(status)) =
                 self.owner.driver.runtime.limit_time(STATUS_TIMEOUT, confirmation).await
+                // The old site answers first if it is nearer, and does not know of the failover.
+                && !self.has_failed_over(&status.membership).await
             {
                 return Ok(status);
             } else if start_time.elapsed() >= self.timeout {

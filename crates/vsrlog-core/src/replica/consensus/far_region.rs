@@ -218,6 +218,9 @@ impl Replica {
         if let Some(replica) = replicas.iter().find(|&replica| !promotable.contains(replica)) {
             return Err(ChangeRefusal::NotReady { replica }.into());
         }
+        if let Some(region) = &far_region {
+            self.state.check_far_history(&create_context!(self), region)?;
+        }
         self.queue_membership(next);
         Ok(OperatorReply::ChangeMembership)
     }

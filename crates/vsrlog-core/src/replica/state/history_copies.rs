@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use vsrlog_checkpoint::history_store::HistorySummary;
+use vsrlog_format::far_region::FarRegion;
 use vsrlog_format::operator::{ChangeRefusal, MembershipChange};
 use vsrlog_format::quorum::Membership;
 use vsrlog_format::types::{OpNumber, ReplicaId, ReplicaSet};
@@ -225,6 +226,23 @@ impl StateManager {
             return Err(ChangeRefusal::VotersLackHistory { copy_count, required_count });
         }
         Ok(())
+    }
+
+    /// Refuses to attach `region` unless a majority of it holds the history, because a failover keeps only their copies.
+    pub(in crate::replica) fn check_far_history(
+        &self,
+        context: &StepContext,
+        region: &FarRegion,
+    ) -> Result<(), ChangeRefusal> {
+        let sources = self.find_history_sources(context, None);
+        if !self.may_have_history(context) || region.find_majority_value(|id| sources.contains(id))
+        {
+            return Ok(());
+        }
+        Err(ChangeRefusal::StandbysLackHistory {
+            copy_count: region.replicas.iter().filter(|&id| sources.contains(id)).count(),
+            required_count: region.replicas.count_replicas() / 2 + 1,
+        })
     }
 }
 
