@@ -115,3 +115,14 @@ idle machine is an estimate: 1,800 instead of 2,700 heartbeats per second, or ab
 4. Groups of a deployment refuse a far region. Their catalog does not know of one, and a sleeping group has no lease.
 5. Go and Java get the client's behavior from the shared core, untested.
 6. Allow changes of members and versions while attached. One command could replace the three that list the lost transfers.
+
+## What a tester found
+
+[The report](final-check.md#a-far-region) has four finds, of which three broke the promise for a bound of 0. All three were in the commands, which the simulator does not run.
+
+| Find | Cause | Fix |
+|---|---|---|
+| Old transfers were lost (`region-5`). | The bound counts ops, and the history is copied separately. | The primary refuses an attachment until a majority of the standbys has the history. |
+| A lower bound was reported before it held (`region-4`). | The entry commits under the old bound. | The command waits until that majority has committed the entry. |
+| `detach` acted on the old site after a failover (`region-3`). | The nearer site confirmed its primary first. | Each command also asks a majority of the far standbys, for up to a second. |
+| A restarted standby cannot vote in a failover (`region-6`). | Restart evidence is valid for one further epoch. | None. Accepting it needs a safety argument. |

@@ -35,18 +35,30 @@ with Deployment(4, 1) as deployment:
     if IS_CONTROL:
         deployment.stop_nodes([node])
     failures, selection = [], ["--group", "orders", "--node", node]
-    print("deleted id:", deleted_group["id"], "current id:", deployment.list_groups()["orders"]["id"])
-    for command in [["verify"], ["inspect"], ["backup", "create", "--offline", deployment.root / "first"]]:
+    print(
+        "deleted id:", deleted_group["id"], "current id:", deployment.list_groups()["orders"]["id"]
+    )
+    for command in [
+        ["verify"],
+        ["inspect"],
+        ["backup", "create", "--offline", deployment.root / "first"],
+    ]:
         result = run_and_print(*command, *selection)
         if result.returncode == 0 and not IS_CONTROL:
-            failures.append(f"{command[0]} succeeded for the deleted group while the catalog served")
+            failures.append(
+                f"{command[0]} succeeded for the deleted group while the catalog served"
+            )
     deployment.stop_nodes()
     backups = deployment.root / "backups"
     for source in [node, *set(range(4)) - {node}]:
-        run_and_print("backup", "create", "--offline", backups, "--group", "orders", "--node", source)
+        run_and_print(
+            "backup", "create", "--offline", backups, "--group", "orders", "--node", source
+        )
     deployment.start_nodes()
     deployment.wait_until_ready()
-    deployment.run_checked("group", "restore", "restored", backups, "--node", 1, "--timeout-ms", 60000)
+    deployment.run_checked(
+        "group", "restore", "restored", backups, "--node", 1, "--timeout-ms", 60000
+    )
     if (records := deployment.run_checked("tail", "-g", "restored")) != "current-record\n":
         failures.append(f"the restored log has {records!r}, expected 'current-record'")
     sys.exit("\n".join(failures) or print("passed"))

@@ -2,7 +2,7 @@
 
 Steps: rebuild the catalog and restart node 0. On node 1, which still has the previous cluster.toml, restore a group of
 REPLICA_COUNT replicas. Directly afterwards, restart the other nodes. Node 1 polls the catalog every 100 ms, so this is a race.
-KILL=1 removes the race by killing node 1 just before the restore. CONTROL=1 omits that, and waits 5 s before the restarts.
+CONTROL=1 waits 5 s before the restarts.
 
 Expected: the rebuilt catalog lists the group, and it has its record.
 """
@@ -15,14 +15,15 @@ import time
 
 from node_fixture import IS_CONTROL, Deployment
 
-KILLS_NODE = os.environ.get("KILL") == "1"
-NODE_COUNT = 5 if KILLS_NODE else 3
+NODE_COUNT = 3
 
 with Deployment(NODE_COUNT, 1) as deployment:
     deployment.start_nodes()
     deployment.wait_until_ready()
     backups = deployment.root / "backups"
-    deployment.run_checked("group", "create", "orders", "--replica-count", NODE_COUNT, "--timeout-ms", 60000)
+    deployment.run_checked(
+        "group", "create", "orders", "--replica-count", NODE_COUNT, "--timeout-ms", 60000
+    )
     deployment.run_checked("append", "--group", "orders", "first")
     deployment.run_checked("backup", "create", backups, "--group", "orders", "--node", 1)
     previous_config_path = shutil.copy(deployment.config_path, deployment.directory / "old.toml")
@@ -31,10 +32,12 @@ with Deployment(NODE_COUNT, 1) as deployment:
     deployment.start_nodes([0])
     # The nodes poll an unchanged catalog at the longest interval.
     time.sleep(12)
-    if KILLS_NODE and not IS_CONTROL:
-        deployment.stop_nodes([1])
     options = ["--node", 1, "--replica-count", os.environ.get("REPLICA_COUNT", 1)]
-    print(deployment.run_checked("group", "restore", "copy", backups, *options, config_path=previous_config_path))
+    print(
+        deployment.run_checked(
+            "group", "restore", "copy", backups, *options, config_path=previous_config_path
+        )
+    )
     time.sleep(5 if IS_CONTROL else 0)
     for node in range(1, NODE_COUNT):
         deployment.stop_nodes({node} & set(deployment.nodes), signal.SIGTERM)
@@ -42,4 +45,6 @@ with Deployment(NODE_COUNT, 1) as deployment:
     deployment.wait_until_ready(90)
     result = deployment.run_command("tail", "--group", "copy")
     if result.stdout != "first\n":
-        sys.exit(f"the catalog lists {list(deployment.list_groups())}, and `tail` prints {result.stdout!r} {result.stderr!r}")
+        sys.exit(
+            f"the catalog lists {list(deployment.list_groups())}, and `tail` prints {result.stdout!r} {result.stderr!r}"
+        )

@@ -30,6 +30,8 @@ with run_cluster() as cluster:
     run_and_print("transfer --from=2 --to=3 --amount=100").check_returncode()
     if "detach it first" in run_and_print("member set-rollback-tolerance 1").output:
         run_and_print("far-region detach")
-    result = run_and_print("transfer --from=2 --to=4 --amount=100 --timeout-ms=3000", OLD_CLIENT_NODE)
+    result = run_and_print(
+        "transfer --from=2 --to=4 --amount=100 --timeout-ms=3000", OLD_CLIENT_NODE
+    )
     print("FAIL: both sites have paid one balance" if result.returncode == 0 else "PASS")
     sys.exit(result.returncode == 0)

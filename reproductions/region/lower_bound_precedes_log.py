@@ -7,8 +7,8 @@ import sys
 import time
 
 from two_sites import IS_CONTROL, run_cluster
-from vsrlog.ledger import Account, LedgerClient, Transfer, generate_transfer_id
 
+from vsrlog.ledger import Account, LedgerClient, Transfer, generate_transfer_id
 
 with run_cluster() as cluster:
     cluster.attach_site(1, 1000)

@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import json
 import os
-import re
 import shutil
 import subprocess
 import tempfile
@@ -98,7 +97,9 @@ class Cluster:
             "flow_idle_timeout": encode_duration(20_000),
             "max_queued_bytes_per_thread": 64 << 20,
         }
-        routes = self.send_request({"config": config, "rules": self.build_rules(lambda a, b: False)})
+        routes = self.send_request(
+            {"config": config, "rules": self.build_rules(lambda a, b: False)}
+        )
         text = (self.directory / "cluster/cluster.toml").read_text() + settings
         for node in range(9):
             node_text = text
@@ -113,7 +114,14 @@ class Cluster:
     def start_replicas(self, replicas):
         for replica in replicas:
             with (self.directory / f"replica-{replica}.log").open("a") as log_file:
-                arguments = ["start", "-c", self.get_config_path(replica), "-r", replica, "--no-http"]
+                arguments = [
+                    "start",
+                    "-c",
+                    self.get_config_path(replica),
+                    "-r",
+                    replica,
+                    "--no-http",
+                ]
                 self.replicas[replica] = self.start_process(arguments, stderr=log_file)
 
     def kill_replicas(self, replicas):
@@ -150,7 +158,12 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def run_cluster(create_files=None, port=BASE_PORT, settings="\n[storage]\nsegment_size_mib = 2\n", init_options=()):
+def run_cluster(
+    create_files=None,
+    port=BASE_PORT,
+    settings="\n[storage]\nsegment_size_mib = 2\n",
+    init_options=(),
+):
     """Yields six running voters. `create_files` replaces `init`, and gets the cluster."""
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))

@@ -190,7 +190,10 @@ impl DeploymentClient {
         loop {
             match self.session.look_up_name(name).await? {
                 GroupLookup::Placed(group) if group.route.group_id == group_id => {
-                    if group.is_open() {
+                    // A group of one replica is open before any node has saved its record.
+                    if group.is_open()
+                        && (group.replica_count > 1 || self.probe_group(name).await.is_ok())
+                    {
                         return Ok(());
                     }
                 }
@@ -198,6 +201,14 @@ impl DeploymentClient {
             }
             self.get_catalog_client().await?.sleep_for(IMPORT_POLL_INTERVAL).await;
         }
+    }
+
+    /// Makes a linearizable read that every state machine answers.
+    async fn probe_group(&self, name: &str) -> Result<(), ClientError> {
+        let client = self.open_group(name).await?;
+        let result = client.list_revocations().await;
+        client.close().await;
+        result.map(drop)
     }
 
     /// Returns a client of the group `name`, which follows its moves and works while the catalog is unavailable.
