@@ -3,19 +3,19 @@
 ## The manual of release 0.3.0
 
 `docs/` had grown to 66,990 words, and the goal was about 38,000. **It is missed by 7%,** and about 10,500 of the removed words
-were moved to rustdoc and not deleted. A model rewrote the pages, and no second reader has checked them.
+were moved to rustdoc and not deleted. A model rewrote the pages.
 
 | Words by `wc -w`, with code and table markup | At `cc51f048` | After | Budget |
 |---|--:|--:|--:|
 | Start: tutorial, ledger, concepts | 4,514 | 3,547 | 3,000 |
-| Build: state machines, groups, payments, grants, bindings | 14,294 | 9,641 | 7,000 |
+| Build: state machines, groups, payments, grants, bindings | 14,294 | 9,649 | 7,000 |
 | Operate, with 1,007 new words on the far region | 8,439 | 6,762 | 6,000 |
-| Guarantees | 5,197 | 3,168 | 1,800 |
-| Upgrade | 0 | 727 | 800 |
-| Reference: configuration, benchmarks, comparison, known issues | 9,227 | 8,047 | 5,000 |
+| Guarantees | 5,197 | 3,186 | 1,800 |
+| Upgrade | 0 | 734 | 800 |
+| Reference: configuration, benchmarks, comparison, known issues | 9,227 | 8,118 | 5,000 |
 | Internals | 25,319 | 8,758 | 10,000 |
-| All pages of `docs/` | 66,990 | 40,650 | 38,000, with the new features |
-| `README.md` | 1,128 | 759 | 700 |
+| All pages of `docs/` | 66,990 | 40,754 | 38,000, with the new features |
+| `README.md` | 1,128 | 776 | 700 |
 | `CHANGELOG.md` | 7,805 | 4,133 | |
 
 Outside the upgrade page and the changelog, the pages named an old release 45 times. The 15 that remain are in `benchmarks.md`,
