@@ -60,5 +60,6 @@ A crash of all replicas during a rolling upgrade needs both executables or `keep
 
 The last report of an application's replica keeps opposing a value while that replica is silent. Before, a suspicion of 18 ms ended a dispute (`digests-5`).
 A checkpoint's digest also awaits a senior replica that has been silent for under 400 ms. A digest of replies does not, because that would add 400 ms to a failover.
-A dispute is not stored. If the only correct replica restarts during one, and its restore is incomplete too, all agree on the wrong state. No client has seen the other one.
+The others store that replica's id in their superblocks, and after a restart stay disputed until they hear it, or a later checkpoint is certified (`digests-6`, seed 602).
+If the only correct replica restarts during one, and its restore is incomplete too, all agree on the wrong state. No client has seen the other one.
 A serving replica can confirm the checkpoint of its own executable although it was cut off while another one answered. That counts as nondeterminism.

@@ -5,7 +5,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, TryFromBytes};
 
 use crate::chunk::CheckpointDescriptor;
 use crate::entry::{Body, EntryContent, EntryKind};
-use crate::types::{Checksum, OpNumber};
+use crate::types::{Checksum, OpNumber, ReplicaId};
 
 /// A set of executables, as a Bloom filter. It contains a third executable beside two members with a probability of 1e-10.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, FromBytes, IntoBytes, Immutable)]
@@ -82,6 +82,8 @@ pub struct ResultRecord {
     pub certified_manifests: [u64; 2],
     /// Whether a majority has outvoted the checkpoint under an earlier release. Such a directory never starts.
     pub is_outvoted: bool,
+    /// A replica that has run since an earlier checkpoint and has another result at this op, until that is decided.
+    pub opponent: Option<(ReplicaId, OpNumber)>,
 }
 
 impl ResultRecord {
@@ -98,16 +100,19 @@ impl ResultRecord {
     /// Returns the encoding in a superblock.
     pub fn encode(&self) -> [u64; 8] {
         let [first, second] = self.certified_manifests;
-        [self.kept_op.0, first, second, self.is_outvoted.into(), 0, 0, 0, 0]
+        let (opponent, disputed_op) = self.opponent.map_or((0, 0), |(id, op)| (id.0.into(), op.0));
+        [self.kept_op.0, first, second, self.is_outvoted.into(), opponent, disputed_op, 0, 0]
     }
 
     /// Decodes the result of [`Self::encode`].
     pub fn decode(words: [u64; 8]) -> Self {
-        let [kept_op, first, second, is_outvoted, ..] = words;
+        let [kept_op, first, second, is_outvoted, opponent, disputed_op, ..] = words;
         Self {
             kept_op: OpNumber(kept_op),
             certified_manifests: [first, second],
             is_outvoted: is_outvoted != 0,
+            opponent: (disputed_op != 0)
+                .then_some((ReplicaId(opponent as u8), OpNumber(disputed_op))),
         }
     }
 }

@@ -60,6 +60,7 @@ pub fn decode_result_record(words: [u64; 8], checkpoint: &CheckpointDescriptor) 
             None => record.executable_id == 0 || record.restored_op > OpNumber(0),
         };
     ResultRecord {
+        opponent: None,
         kept_op: record.kept_op,
         certified_manifests: if is_certified { [0; 2] } else { ResultRecord::NO_MANIFESTS },
         is_outvoted: ![NO_VERDICT, DISPUTED].contains(&record.kind) && op >= record.differing_op,

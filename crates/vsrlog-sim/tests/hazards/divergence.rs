@@ -323,6 +323,38 @@ fn dispute_outlasts_the_silence_of_the_differing_replica() {
 }
 
 #[test]
+fn dispute_outlasts_restarts_during_the_silence_of_the_differing_replica() {
+    for kept in [A, C] {
+        let (mut cluster, client) = start_dispute_with_restored_majority();
+        cluster.pause_replica(C);
+        for replica in [A, B, A] {
+            cluster.restart_process(replica);
+            cluster.run_for_timeouts(16);
+        }
+        let options =
+            CallOptions { timeout: cluster.get_suspicion_timeout() * 32, ..Default::default() };
+        let calls = [A, B]
+            .map(|replica| cluster.start_read_with(client, ReadTarget::Replica(replica), options));
+        cluster.run_for_timeouts(64);
+        for (replica, call) in [A, B].into_iter().zip(calls) {
+            assert_eq!(cluster.get_status(replica).wait_reason, Some(WaitReason::Diverged));
+            assert!(matches!(cluster.get_result(call), Some(Err(CallError::Timeout { .. }))));
+        }
+
+        [A, B].into_iter().for_each(|replica| cluster.set_nondeterminism(replica, None));
+        if kept == C {
+            cluster.resume_replica(C);
+            cluster.run_for_timeouts(16);
+        }
+        keep_state(&mut cluster, kept);
+        assert_serving(&mut cluster, client, &[A, B]);
+        cluster.crash_replica(C);
+        [A, B].into_iter().for_each(|replica| cluster.restart_process(replica));
+        assert_serving(&mut cluster, client, &[A, B]);
+    }
+}
+
+#[test]
 fn majority_can_be_kept_after_the_differing_replica_has_crashed() {
     let (mut cluster, client) = start_dispute_with_restored_majority();
     cluster.crash_replica(C);

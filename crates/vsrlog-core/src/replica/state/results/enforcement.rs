@@ -133,7 +133,7 @@ impl StateManager {
         self.complete_choice(context, actions);
         let peers = context.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
         self.results.verify_results(self.apply_feed.get_applied_op(), peers);
-        self.results.dispute = self.find_dispute(context);
+        self.update_dispute(context);
         if self.results.is_replaying && has_quorum && context.is_view_start_committed() {
             self.advance_replay(context, actions, primary_head_op);
         }

@@ -331,6 +331,7 @@ impl Results {
     fn adopt_kept_state(&mut self, checkpoint: &CheckpointDescriptor, kept_op: OpNumber) {
         let op = checkpoint.head.op;
         (self.record.kept_op, self.latest_kept_op) = (kept_op, kept_op);
+        self.record.opponent = None;
         self.lineage.refutation.take_if(|refutation| refutation.get_last_op() <= op);
         self.lineage.expected_replies.retain(|expected| expected.op > op);
         self.legacy_check.take_if(|check| check.get_op() <= op);

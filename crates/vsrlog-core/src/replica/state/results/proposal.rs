@@ -193,8 +193,50 @@ impl StateManager {
         Self::tally_reports(context, ballots, waiting_since)
     }
 
+    /// Finds the dispute, and records a senior opponent, so that a restart during its silence does not end the dispute.
+    pub(super) fn update_dispute(&mut self, context: &StepContext) {
+        let dispute = self.find_dispute(context);
+        let opponent = dispute
+            .and_then(|dispute| Some((self.find_senior_opponent(context)?, dispute.get_last_op())));
+        let results = &mut self.results;
+        results.record.opponent = results.record.opponent.or(opponent).filter(|&(replica, op)| {
+            (results.is_replaying || dispute.is_some())
+                && op > results.lineage.certified_op
+                && !results.is_superseded()
+                && context.consensus.get_membership().contains(replica)
+        });
+        let stored_op = self.find_unheard_opposition(context);
+        self.results.dispute = dispute
+            .or(stored_op.map(|op| self.results.describe_divergence(DigestKind::Replies, op)));
+    }
+
+    /// Returns the serving peer that has run longer than this replica, and the longest of those with another result.
+    fn find_senior_opponent(&self, context: &StepContext) -> Option<ReplicaId> {
+        let lineage = &self.results.lineage;
+        let has_other_result = |peer: &Reporter| {
+            lineage.marks.find_differing_op(peer.replica).is_some()
+                || lineage.checkpoint.is_some_and(|(checkpoint, digest)| {
+                    peer.find_checkpoint_digest(checkpoint.head.op)
+                        .is_some_and(|other| other != digest)
+                })
+        };
+        (self.list_reporters(context).into_iter())
+            .filter(|peer| {
+                context.config.holds_results() && !peer.is_superseded && !peer.report.is_replaying
+            })
+            .filter(|peer| peer.report.restored_op < lineage.restored_op && has_other_result(peer))
+            .min_by_key(|peer| peer.report.restored_op)
+            .map(|peer| peer.replica)
+    }
+
+    /// Returns the op of a dispute of an earlier boot, until this boot has a report of the opponent.
+    fn find_unheard_opposition(&self, context: &StepContext) -> Option<OpNumber> {
+        let (replica, op) = self.results.record.opponent?;
+        context.peers.find_last_heartbeat(replica).is_none().then_some(op)
+    }
+
     /// Returns the difference from a peer against which the result of this replica has no support.
-    pub(super) fn find_dispute(&self, context: &StepContext) -> Option<Divergence> {
+    fn find_dispute(&self, context: &StepContext) -> Option<Divergence> {
         let (results, lineage) = (&self.results, &self.results.lineage);
         let checkpoint = results.find_uncertified_checkpoint();
         let has_other_replies = context
@@ -246,7 +288,10 @@ impl StateManager {
     ) -> Option<ResultDigest> {
         let view_start_op = context.consensus.find_primary()?.start.view_start_op;
         // The entries of earlier views may have a digest of the same result.
-        if !context.config.checks_replay || self.apply_feed.get_sent_op() < view_start_op {
+        if !context.config.checks_replay
+            || self.apply_feed.get_sent_op() < view_start_op
+            || self.find_unheard_opposition(context).is_some()
+        {
             return None;
         }
         let serving_peers = context.peers.iter_linked().filter(|(_, heartbeat)| {
