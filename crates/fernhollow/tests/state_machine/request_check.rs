@@ -214,3 +214,16 @@ fn repetition_with_intact_blocks_does_not_depend_on_a_lost_block_of_the_same_chu
     assert_eq!(ledger.create_transfer(transfers[0]), Exists);
     assert!(prefetch_transfers(&mut ledger, &transfers).is_err(), "no id needs the lost block");
 }
+
+#[test]
+fn job_hides_no_record_that_another_request_has_created() {
+    let mut ledger = TestLedger::new().with_id_cache_size(0);
+    ledger.store_transfer_at(START_MS);
+    let [transfer, other] = [1, 2].map(|suffix| build_transfer(START_MS, suffix));
+    ledger.defer_prefetch(&[transfer]).unwrap()();
+    assert_eq!(ledger.create_transfers(&[transfer, other]), [Ok; 2]);
+
+    ledger.take_checkpoint();
+
+    assert_eq!(ledger.create_transfer(transfer), Exists);
+}
