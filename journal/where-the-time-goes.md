@@ -1,12 +1,61 @@
 # Where the time of the main job goes
 
-**A batch of `mission` takes 5.7 to 6.2 ms at the median, and the hardware's limit is 2.9 ms. Its p99 is 8.2 to 12.0 ms, so two of three runs meet the bound of 10 ms, and none the goal of 7.**
-Most of that tail is in log writes to the one shared disk. With [a disk for each replica](six-machines.md#mission-with-one-disk-for-each-replica), the write leaves the tail.
+**A batch of `mission` takes 6.1 to 6.8 ms at the median, and the hardware's limit is 2.9 ms. Its p99 is 10.3 to 16.6 ms, so all three final runs miss the bound of 10 ms.**
+An earlier build met it in two of three runs on a faster machine. Most of that tail is in log writes to the one shared disk. With [a disk for each replica](six-machines.md#mission-with-one-disk-for-each-replica), the write leaves the tail.
 `million` has a p99 of 7.2 and 7.3 ms with its files in memory, and 18.7 ms on a contended host. On that disk it misses 10 ms by far, because [the host limits the write rate](disk-stalls.md).
 
 ## Release 0.3.0
 
-These are the runs of `cc1362ef` in [Benchmarks](../docs/benchmarks.md#the-main-job), which has the method and the alternating runs of `0230f188`. `mission` ran for 180 s on the disk, and `million` for 60 s in memory. All were verified.
+These are the runs in [Benchmarks](../docs/benchmarks.md#the-main-job), which has the method and the alternating runs of `0230f188`. All were verified. Times are in ms, and [the manual](../docs/latency.md) defines the rows.
+
+### `mission`
+
+`6dc4c325` ran for 180 s on the disk. The compiler's output was in memory, so that the build did not write to that disk.
+
+|  | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Limit | 2.88 | 2.93 | 2.87 |
+| p50, p99 | 6.37, 10.3 | 6.78, 16.6 | 6.11, 10.4 |
+| **Mean critical path: typical, fastest 90%, slowest 1%** |  |  |  |
+| Waiting: submission | 0.09, 0.09, 0.23 | 0.09, 0.09, 0.49 | 0.08, 0.08, 0.20 |
+| Sending: client to first replica | 1.24, 1.21, 1.99 | 1.20, 1.22, 2.52 | 1.15, 1.13, 1.75 |
+| Sending: to the primary | 0.64, 0.61, 0.90 | 0.61, 0.62, 1.48 | 0.58, 0.61, 1.00 |
+| Waiting: admission | 0.08, 0.08, 0.10 | 0.07, 0.08, 0.13 | 0.07, 0.07, 0.08 |
+| Sending: to the quorum | 0.91, 0.96, 1.66 | 1.04, 1.09, 2.14 | 1.03, 1.00, 1.41 |
+| Waiting: write queue | 0.11, 0.11, 0.90 | 0.15, 0.20, 1.81 | 0.10, 0.11, 1.26 |
+| On disk: write | 1.65, 1.57, 3.17 | 1.96, 1.96, 5.95 | 1.56, 1.54, 3.65 |
+| Sending: acknowledgement | 0.96, 0.96, 0.97 | 0.96, 0.97, 1.87 | 0.90, 0.90, 1.09 |
+| Waiting: apply queue | 0.07, 0.07, 0.24 | 0.08, 0.10, 0.79 | 0.07, 0.07, 0.15 |
+| Computing: apply | 0.24, 0.24, 0.28 | 0.22, 0.22, 0.34 | 0.20, 0.20, 0.25 |
+| Sending: reply to client | 0.39, 0.39, 0.76 | 0.41, 0.43, 1.52 | 0.35, 0.35, 0.58 |
+| **Median request: 3rd, 5th and last replica** |  |  |  |
+| Logged | 3.45, 5.71, 5.87 | 3.45, 5.36, 5.59 | 3.34, 5.33, 5.46 |
+| Synced | 4.87, 7.05, 7.29 | 5.25, 6.92, 7.22 | 4.75, 6.53, 6.75 |
+| Committed | 6.05, 7.01, 7.12 | 6.37, 7.08, 7.21 | 5.81, 6.64, 6.74 |
+| Applied | 7.12, 8.02, 8.25 | 7.36, 8.05, 8.24 | 6.76, 7.54, 7.69 |
+| **The same for the slowest 1%** |  |  |  |
+| Logged | 4.62, 6.49, 7.00 | 6.60, 8.06, 9.18 | 4.15, 5.09, 5.75 |
+| Synced | 8.74, 9.83, 10.49 | 14.61, 16.57, 17.86 | 8.99, 9.56, 9.99 |
+| Committed | 9.86, 10.50, 10.72 | 16.54, 17.15, 17.66 | 10.29, 10.45, 10.59 |
+| Applied | 11.07, 11.88, 12.21 | 18.14, 19.03, 20.08 | 11.36, 11.61, 11.73 |
+| **Machine** |  |  |  |
+| Cores of the primary, of 4 | 0.47 | 0.46 | 0.44 |
+| p99 of a write, from the fastest to the slowest replica | 3.43 to 4.37 | 6.16 to 7.14 | 3.74 to 4.14 |
+| `disk_probe`: p50, p99 | 0.49, 1.33 | 0.46, 2.35 | 0.43, 1.40 |
+| Steal, in cores | 0.01 | 0.34 | 0.05 |
+
+- **The limit** is 2.20 ms for one round trip between zones, 0.20 for two transmissions, 0.31 to 0.37 for a write with its sync marker, and 0.16 for applying. The median is 2.1 to 2.3 times that.
+  Sending takes 4.0 to 4.2 ms instead of 2.4, and the write 1.6 to 2.0 ms, because six replicas write each batch to one device.
+- **The disk decides the tail.** The write or its queue was the largest loss for 59%, 68% and 79% of the slowest 1%. In the second run, the host also withheld 0.34 cores, and every segment of the slowest batches grew.
+- **No replica is slower.** None was last in more than 26% of the batches. From the fifth to the last, applying a median batch takes 0.15 to 0.23 ms.
+- **The median is 0.6 to 0.9 ms below that of `0230f188`** in each pair, and the ranges do not overlap. The p99 is lower in two pairs and higher in one, so no gain is shown there.
+- **This machine was slower than that of the next section.** The same build of `0230f188` had a p50 of 6.9 to 7.4 ms here, and of 6.3 to 6.5 there. `cc1362ef` did not run here, so a small regression since then is not excluded.
+  The primary used 0.44 to 0.47 cores here, and 0.33 to 0.36 there.
+
+## The build `cc1362ef`
+
+`mission` ran for 180 s on the disk, and `million` for 60 s in memory, each on another machine. All runs were verified. They alternated with `0230f188`, whose `mission` had a p50 of 6.29, 6.51 and 6.29 ms, and a p99 of 9.27, 15.0 and 9.07 ms.
+Its `million` had a p50 of 4.72 to 4.79 ms, and a p99 of 11.4, 9.89 and 10.4 ms.
 Times are in ms, and [the manual](../docs/latency.md) defines the rows. The path of `million` is weighted by size, and its phases are by request.
 
 |  | `mission` 1 | `mission` 2 | `mission` 3 | `million` 1 | `million` 2 | `million` 3 |
@@ -55,7 +104,7 @@ The limit of `million` is that of a request of the median size, so it is too low
 
 - The median of `mission` is 0.3 to 0.6 ms below that of `0230f188` in each pair, and the ranges do not overlap. **The p99 shows no gain:** its median is 9.70 ms against 9.27.
 - A typical write takes 1.3 to 1.55 ms, against 1.5 to 1.9 before [prewrites](prewrites.md) on another machine. Sending still takes 4.0 to 4.1 ms against a limit of 2.4.
-- **[Lone requests](../docs/benchmarks.md#lone-requests) are slower than with `0230f188`.** They are so in memory too, by 0.03 to 0.12 ms, so the disk is not the only cause. No bisection was run.
+- **Lone requests were slower than with `0230f188`,** mostly because of [their random entry points](lone-requests.md). They were so in memory too, by 0.03 to 0.12 ms, so the disk is not the only cause. No bisection was run.
   The old build also took 1.04 and 1.44 ms on that disk, so much of the difference from the 0.71 and 0.98 ms of `010daad7` is the machine's or predates this release.
 
 ## An earlier build of release 0.3.0
