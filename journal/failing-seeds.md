@@ -135,3 +135,18 @@ These were replayed with that release. None lost an entry or gave a wrong answer
 | 65603 | The sole voter has the only copy of the checkpoint at op 74, and its manifest is damaged. Two standbys have applied the whole log, but have saved only op 70, and repeat a transfer of op 74 for ever. | This is the final state of 8020730, whose script passes with digests. |
 | 65680 | Two voters restart from a checkpoint at op 93, and their replay checks hold them before the next one, at op 98. The third, which restarted later, waits for its own check at op 216. No data is damaged. | This is the final state of 22984. The replay check no longer exists. |
 | 60537 | The check. The histories of two voters differ from segment 7 on, and the only copies of the correct segments 9 to 11 are then damaged. After `keep-state`, both voters report those three as lost, which is right. The driver still required a read of the whole history, because the diverged voter had an intact checkpoint when it formed that expectation. | The check is unchanged. It needs a saved diverged checkpoint, which digests now prevent unless an operator keeps it. |
+
+## At 5d386a57
+
+Of [about 35,000 seeds](simulator-runs.md#seeds-at-5d386a57), seven failed, and none on safety. Seeds 18999 and 29199 are [listed above](#open). The other five are open hangs without a script,
+whose causes were not traced. In each, replicas wait for their replay check, and boots select one of three compatible executables. Only 24609 can also have changed logic.
+Seeds 18955, 21364, 24609 and 32518 also fail at `3314edf8`, where 27807 did not run.
+
+| Seeds | Final state |
+|---|---|
+| 18955, 21364 | One member is partitioned. All others have applied the whole log and have the same checkpoint, and all three executables run among them. |
+| 27807 | Six of eight voters run. The primary has a checkpoint at op 918, and has trimmed its log. The others have one at op 157, apply nothing after op 192, and start no transfer. |
+| 32518 | All five voters run. The only checkpoint at op 136 has a damaged chunk. The other four have their whole logs, and apply nothing after op 135. That resembles 3539 and 10000, which digests were meant to end. |
+| 24609 | The sole voter has a checkpoint at op 291, and applies nothing after op 380. Six standbys have one at op 381. The driver ran `keep-state` five times. |
+
+The [planted bugs](simulator-runs.md#planted-bugs-at-5d386a57) ran at the same commit.

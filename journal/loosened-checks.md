@@ -382,7 +382,7 @@ An independent reader (a model) gave these verdicts from the diffs.
 
 | Check | Verdict | Why |
 |---|---|---|
-| `core4-2`, `core4-3` | Slightly weaker | A wrong answer still fails. One read timeout without progress counts as a refusal, so a hang in `replay_check` passes, as does a later wrong answer. |
+| `core4-2`, `core4-3` | Slightly weaker | A wrong answer still fails. One read timeout without progress counts as a refusal, so a hang in `replay_check` passes, as does a later wrong answer. [Both are restored.](#restored-checks-and-changed-setups) |
 | `restore-3`, `restore-4` | As strict | The assertion is unchanged. It has always accepted a refusal of the executing build too, which `7fe46f48` briefly did not. |
 | `protocol-5-restarts` | Slightly weaker | A refusal is observed for 5 s per replica, and an unreachable replica fails that test, so it falls back to the old check. A wrong answer after that time is missed. |
 | `caveats-1`, `caveats-1b`, `break-final-3`, `break-final-4b`, `break6-replay-3` | As strict | Only the setup's timeout grew. |
@@ -390,7 +390,7 @@ An independent reader (a model) gave these verdicts from the diffs.
 | `break-replay-4` | **Expected to fail** | A version that ran `keep-state` no longer tested its bug, so the script is unchanged, and is a known issue. |
 | `break6-replay-1` | **Weaker** | It lost `known-issue`, but its second attempt now starts both builds. The original demand, one build without consent, is still not met. |
 | `renamed_field_stops_both_binaries` | Slightly weaker | It runs `keep-state` whenever the cluster is not ready, which also accepts other replies and other causes. |
-| `protocol-3b`, `dispute_outlasts_*` | **Weaker** | A dispute no longer has to survive a restart of the correct replica. That is a real loss of protection, which the journal's limits state. |
+| `protocol-3b`, `dispute_outlasts_*` | **Weaker** | A dispute no longer has to survive a restart of the correct replica. That is a real loss of protection, which the journal's limits state. A dispute now outlasts that replica's silence, also across restarts of the others. |
 | `new_cluster_takes_minority_checkpoint_of_release` | Stricter | One accepted outcome is gone. |
 | `consent_hides_upgrade` | Obsolete | Its key is ignored, so the trigger and the control are the same. |
 | `releases.rs` | Weaker in effect | Killed clusters of earlier releases now start without consent. No fixture has a stored checksum before the first request, which `digests-2` now covers. |
@@ -425,15 +425,15 @@ An independent reader (a model) gave these verdicts from the diffs.
 | c6f56833 | `credit/tests.rs`, `short_timeouts_limit_the_grants_...` | **Changed with the behavior.** The old test required the limit without a late request, which was the bug overload-10. The assertions are the same after a late request, and a new test covers the idle case. The planted bug `credit-ignores-timeouts` is equivalent. |
 | 93bbb35a | `driver/overload.rs`, bound on queues | **Stricter:** it removes the allowance for headers. The commit's title says the opposite. |
 | 2431a3c0 | `checker/health.rs` | **As strict without `sleeps_when_idle`,** where both new terms are zero. That covers every earlier test and all random seeds. **Weaker than promise 10 with it** (only `hazards/sleep.rs`): the extra 24 s of silence and 96 s of a stall apply even while the group is awake, so nothing checks that a busy group of a deployment reports a stall within its health timeout. No random seed sets `sleeps_when_idle`, although every group of a deployment does. |
-| 9f1f28fb | Deleted `catalog-move-to-unconfirmed-tombstone` | **Weaker, in coverage only.** The reason in `journal/catalog-recovery.md` is plausible, because `Action::Delete` now compares the stored epoch. But the guards remain (`catalog.rs:495`, `placement.rs:250`), `lib.rs:18` still states the rule as an invariant, and I found no test of it. Add a unit test that such a move is refused, and name it in the restored patch. The deletion is in a commit about handovers, whose message omits it. |
+| 9f1f28fb | Deleted `catalog-move-to-unconfirmed-tombstone` | **Weaker, in coverage only.** The reason in `journal/catalog-recovery.md` is plausible, because `Action::Delete` now compares the stored epoch. But the guards remain (`catalog.rs:495`, `placement.rs:250`), `lib.rs:18` still states the rule as an invariant, and I found no test of it. Add a unit test that such a move is refused, and name it in the restored patch. The deletion is in a commit about handovers, whose message omits it. The patch is now restored, and `move_to_a_node_with_an_unconfirmed_tombstone_is_refused` catches it. |
 
 An independent reader (a model) found these later changes **weaker**: the simulator driver's `has_lost_trusted_vote`, which checks neither the group nor the cause, `groups-2`, `storage-2`,
-`break2-replay-2`, the gates of `break-replay-4` and `protocol-added-field`, and `checker.py`, which ignores the deadline of a hold. The others are as strict.
+`break2-replay-2`, the gates of `break-replay-4` and `protocol-added-field`, and `checker.py`, which ignores the deadline of a hold. The others are as strict. The next section restores `groups-2`, `storage-2` and `checker.py`.
 
 - `break2-replay-2` runs `keep-state` before it expects the majority's balance, which is **weaker**.
 - `storage-2` checks only that the copy of a linked segment exists, which is **weaker** than comparing its bytes.
 - `break2-storage-2`, `read_priority.rs` and `local_reads.rs` count the `Digest` entry, and `clients5-2` waits until its replica has stopped.
-- The two cases of `protocol-added-field` with an upgraded majority are now the known issue `digests-5`, because one failed once under load. Its cause was not traced.
+- The two cases of `protocol-added-field` with an upgraded majority are now the known issue `digests-5`, because one failed once under load. `011a0865` fixed that, and the script must pass again.
 - `groups-2` failed once in its setup, for an unconfirmed reason. It now waits 60 s instead of 20 for its move, continues if that has already ended, and then misses its trigger, which is **weaker**.
 
 ## Restored checks, and changed setups
@@ -454,3 +454,29 @@ The author of the changes wrote this table. [Reproductions in CI](reproductions-
 | 18 scripts | They are repeated after a missed trigger, which was a setup error, and still is after four attempts. An independent reader (a model) found five ways in which a repetition could discard a failure or its log, in `digests-4`, `check_cases`, `break2-sessions-2`, `break2-storage-3`, `break-time-1` and the runner. All are closed. |
 
 Still weaker are `has_lost_trusted_vote`, whose change needs a run of all fixed seeds, and the checks above that follow the design of result digests, such as `break2-replay-2`.
+
+## The checks that changed after `cc51f048`
+
+An independent reader (a model) compared `3314edf8` with `cc51f048`, by reading. No test was deleted, and `scenarios/` is unchanged. The reader also
+[ran all planted bugs](simulator-runs.md#planted-bugs-at-5d386a57), which showed that some older checks no longer fail with their bugs.
+
+| Check | Verdict | Why |
+|---|---|---|
+| The repetition after `trigger missed` | **Weaker** | A missed trigger never counts as a pass, and exit code 1 or a timeout is never repeated. At first, `digests-4` took a wrong answer for a missed trigger, `break2-storage-3` ignored an expired hold after a view change, and three scripts discarded the failure of an earlier case. `584b342e` corrects all that, and keeps each log. An occasional slow recovery (`holds-1`, `break-time-1`, `break2-storage-3`), a needless view change (`record-1`, `storage-10`) or a wrong report of the history's copy (`promises-2`, `recovery-2`) is still repeated, and failed CI before. |
+| `digests-6`, which is new and `manual` | Has that flaw | It takes a dispute that is never reported for a missed trigger, although that is a failure of the product. |
+| The tag `low-load` | As strict, except for two scripts | No limit changed, and seven formerly exclusive scripts now have more load. For `protocol-3c` and `break3-disks-1` it is **weaker**: both failed under load because of bugs of the product, which are known issues, and the tag makes CI less likely to show them. |
+| `break3-disks-1` | **Weaker** | `max_clock_offset_ms` changed after a failure, from the default to 20 times that. The assertion is the same, but the script no longer tests the default configuration, in which the bug remains. |
+| `move_primary` | As strict for each script's bug | Most callers had ignored a failed `handover`, or skipped it, and now have their precondition. It pins the primary only against a nearer replica, so the handovers that `record-1` and its siblings test are unaffected. The scripts that required one `handover` to succeed now accept failures for 60 s, which is slightly weaker. |
+| `storage-2` | Restored | It compares the bytes again, and also fails without any segment. `member replace` may take 300 s instead of 100 s. |
+| `groups-2` | Restored | The restart needs a waiting move. The group no longer shares its nodes with the catalog, so that combination is not covered. No run with the original bug is recorded for this layout. |
+| `core4-2`, `core4-3` | Restored, and stricter | The original executable must answer after a refusal. As before, any exit of a replica counts as a refusal by the changed one. |
+| `checker.py` | Partly restored | It rejects an expiry time before the deadline, and accepts any later one. After a reset of log time, any nonzero value passes. |
+| `payments-6` | As strict | It needs nine reports with the trigger, and compares exact values. It no longer reads the printed table, and it derives the expected lag from the same report. |
+| `core1-1` | Slightly weaker in its setup | It repeats `store_offset` after any error, and not only after a dropped reply. The verdict is unchanged. |
+| `records_and_backups_of_the_first_release_*` | Slightly weaker, justified | The archive must have 5,034 KiB instead of 5,120 KiB. The records are still compared. |
+| `events_are_logged_and_repeated_ones_are_limited` | As strict for logging | The wait avoids a hang: `keep_state` returns before the other replicas have the state, and they then depend on the chosen one. That hang has no test. |
+| Longer timeouts of setups, such as 240 s for a checkpoint that is due after 60 s | As strict for each verdict | An import, a removal or a checkpoint that takes three to five times as long now passes. |
+| The simulator's checkers | As strict without a failover | Each new exemption needs a failover epoch or a far standby, which no random seed has. After a failover, the old site's commit numbers, applied entries and checkpoints are unchecked, and only its executed requests are. Only scripts test far regions. |
+| The catalog's `world.rs` | As strict by reading | It follows the product's new rule for saving records. Two planted bugs now need more than its 200 seeds. |
+| `digests-5`, `password_in_place_of_a_path_is_not_quoted`, `deadlines.rs`, four scripts of `overload/` | Stricter | The first two must now pass, and have more cases. The third has its lost case again. The scripts allow 5 ms instead of 20 or 50 ms, but are `manual` known issues. |
+| `quorum-2`, `allocate_ports`, `volatile_fs.cc`, `prepare`, `--tests` in CI, seven renewed planted bugs | As strict | They change only output, ports, an optional link count and builds. No script uses the omitted wheel, and each of those patches is caught. |

@@ -1,6 +1,49 @@
 # Runs of the simulator
 
-These counts are from various commits before release 0.2.0. They change with every change to the driver or the protocol.
+Counts change with every change to the driver or the protocol. The first two sections are from release 0.3.0, and the others from various commits before release 0.2.0.
+
+## Seeds at 5d386a57
+
+An independent tester (a model) planned seeds 0 to 99,999, on spare cores of a busy machine. **Only about a third ran,** at 9 to 17 seeds/s.
+No seed violated safety. [Five hang, and two miss a goodput.](failing-seeds.md#at-5d386a57)
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `5d386a57` | 0 to 29,999 | 18955, 18999, 21364, 24609, 27807, 29199 |
+| `5d386a57` | 2,831 from 30,000 on | 32518 |
+| `3314edf8` | 5,563 from 30,000 on | 32518 |
+
+No random seed has a far region or a sleeping group. The catalog's two random tests passed 3,000 seeds each, with `CATALOG_SEED_COUNT`.
+
+## Planted bugs at 5d386a57
+
+All 265 patches ran, and **253 were caught as `run.sh` requires:** 133 by seeds, and 120 by the test that they name. Of the 133, 126 needed at most 647 seeds, and the slowest 3,531.
+A parallel variant of `run.sh` ran them, and built the named tests without optimization, except for the catalog's. Without a patch, the named scripts and catalog tests pass, as do seeds 0 to 9,999.
+That control did not finish for the other named tests, which are part of CI.
+
+Six patches were not caught by the test that they name:
+
+| Patch | Cause | State |
+|---|---|---|
+| `loaded-absence-outlives-the-cache` | A missing test, of a guard against a double payment. The named test applied its request before the checkpoint, which evicts the load. | Repaired in `3e95415a`. The new test fails with the patch. |
+| `late-call-is-sent` | `c6f56833` renamed its test, so `run.sh` without arguments exits before the first patch. | `deadlines::clients_with_small_requests_get_the_capacity_within_their_timeouts` and two other scripts catch it. The patch must name one. |
+| `catalog-placement-is-repeated`, `catalog-extra-standby-stays` | Too few seeds. Both are harmful, and pass all tests of the catalog. | Seed 487 of the named test catches each, but it runs 200. They need scripts. |
+| `checkpoint-copy-outvotes-correct-replica` | A missing test. In the named script, the erased replica now copies the correct checkpoint. The patch also passed 101 related scripts, and 6,000 seeds of the plain log. | Open |
+| `catch-up-chunks-wait-for-log` | It passes all nine scripts of `catch_up`. It can only delay a transfer, and whether it still does was not established. | Open |
+
+Six others are undecided, because the run ended long before the limit of 50,000 seeds. Earlier runs needed up to 7,134.
+
+| Patch | Seeds that passed | A script that fails with it |
+|---|--:|---|
+| `history-claims-uncopied-segments` | 3,709 | `loss_of_any_released_segment_hides_no_other_from_a_replacement` |
+| `transfer-discards-acknowledged-entries` | 3,948 | `only_source_of_entries_learns_of_their_commit_from_the_new_primary` |
+| `transfer-uses-reports-of-replaced-state` | 3,614 | `new_primary_fetches_entries_whose_only_source_has_missed_their_commit` |
+| `confirm-vote-of-earlier-boot` | 3,461 | None of 89 that were tried |
+| `count-acknowledgement-of-earlier-view` | 3,634 | None of 80 |
+| `time-monotonic-jump-trusted` | 3,604 | None of 44 |
+
+The last three needed only 214, 218 and 677 seeds in the [earlier table](#seeds-until-a-planted-bug-is-caught), and `read-at-commit-number` now needs 3,531 instead of 58.
+So the seeds seem to reach those schedules less often than before. The cause was not traced.
 
 ## Seeds
 
