@@ -26,8 +26,8 @@ Six patches were not caught by the test that they name:
 | Patch | Cause | State |
 |---|---|---|
 | `loaded-absence-outlives-the-cache` | A missing test, of a guard against a double payment. The named test applied its request before the checkpoint, which evicts the load. | Repaired in `3e95415a`. The new test fails with the patch. |
-| `late-call-is-sent` | `c6f56833` renamed its test, so `run.sh` without arguments exits before the first patch. | `deadlines::clients_with_small_requests_get_the_capacity_within_their_timeouts` and two other scripts catch it. The patch must name one. |
-| `catalog-placement-is-repeated`, `catalog-extra-standby-stays` | Too few seeds. Both are harmful, and pass all tests of the catalog. | Seed 487 of the named test catches each, but it runs 200. They need scripts. |
+| `late-call-is-sent` | `c6f56833` renamed its test, so `run.sh` without arguments exited before the first patch. | `deadlines::clients_with_small_requests_get_the_capacity_within_their_timeouts` and two other scripts catch it. The patch now names it. |
+| `catalog-placement-is-repeated`, `catalog-extra-standby-stays` | Too few seeds. Both are harmful, and pass all tests of the catalog. | Seed 487 of the named test catches each, and it ran 200. It now runs 500. |
 | `checkpoint-copy-outvotes-correct-replica` | A missing test. In the named script, the erased replica now copies the correct checkpoint. The patch also passed 101 related scripts, and 6,000 seeds of the plain log. | Open |
 | `catch-up-chunks-wait-for-log` | It passes all nine scripts of `catch_up`. It can only delay a transfer, and whether it still does was not established. | Open |
 

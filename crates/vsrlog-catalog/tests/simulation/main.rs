@@ -242,7 +242,7 @@ fn groups_of_any_size_converge_after_random_faults() {
 }
 
 fn run_random_faults(replica_counts: &[usize]) {
-    let seed_count = std::env::var("CATALOG_SEED_COUNT").map_or(200, |text| text.parse().unwrap());
+    let seed_count = std::env::var("CATALOG_SEED_COUNT").map_or(500, |text| text.parse().unwrap());
     let mut totals = [0; 3];
     for seed in 0..seed_count {
         let _context = FailureContext(format!("seed {seed}"));
