@@ -105,7 +105,7 @@ The partition showed two faults that no test had, because the tests stop the old
 In one run, full packets were 1.1 copies, and 3,100 small packets per second were 0.25. On a loaded machine some heartbeat is always overdue, so the last change could gain nothing there. Its gain on an
 idle machine is an estimate: 1,800 instead of 2,700 heartbeats per second, or about 1.27 copies. Relaying the heartbeats would remove most of the rest.
 
-**The p99 is not measured**, because that needs an idle machine. `latency.py` runs `mission` alternately without and with the far region. The far region's round trip is in no voter's timeout, which takes the median of the voters only.
+**The p99 rose by 4.8%,** from 5.83 to 6.11 ms, in [one pair of runs](../docs/benchmarks.md#a-far-region) of 40 s in memory on an idle machine. `latency.py` runs `mission` alternately without and with the far region. The far region's round trip is in no voter's timeout, which takes the median of the voters only.
 
 ## What remains
 

@@ -185,3 +185,79 @@ on another machine. The two were not alternated.
 | `loss_30` | 20 s | 19.5 | 99 | 82 | 0.10 | |
 | `restart_during_zone_loss` | Full | 6.0 | 456 | 1,067 | 0.40 | |
 | `zone_after_zone` | Full | 5.2 | 10.9 | 72 | 0.03 | Catch-up in 7.6 s |
+
+## Scenarios before the final build of 0.3.0
+
+These runs are of release 0.2.0 unless a mark says otherwise. A commit has had [one more write](sector-stamps.md#cost) since then. [Benchmarks](../docs/benchmarks.md#other-scenarios) has later runs of some of them.
+Each row is one run, pinned unless it says otherwise. The gap is the longest time without a reply.
+A † marks a run from before the last changes to apply, checkpoints and catch-up.
+A ‡ marks [a run of a build between 0.2.0 and `0230f188`](cost-of-fixes-after-0.2.0.md#four-scenarios-with-faults), on a disk that was not written beforehand.
+A § marks [a run of release 0.3.0](failover.md#three-scenarios-at-full-size) with its files in memory.
+
+| Scenario | Duration | p50 (ms) | p99 (ms) | Gap (ms) | Steal | Other results |
+|---|---|---|---|---|---|---|
+| `backlog_view_change` § | Full | 11.3 | 2,994 | **300** | 0.41 | No dropped op |
+| `backup_restore` | 60 s | 4.7 | **13.9** | 23 | 0.42 | |
+| `corruption` ‡ | Full | 14.7 | **1,425** | 296 | 0.15 | The full rate |
+| `disk_loss` | Full | 4.9 | 7.7 | 77 | 0.02 | Catch-up in 12.4 s |
+| `far_behind` § | Full | 9.7 | **50** | 8 | 0.05 | Catch-up in 59.9 s; **one checkpoint during the transfer, instead of two** |
+| `far_zone` | 30 s | 5.3 | **12.1** | 201 | 0.39 | |
+| `flapping_backup` | 35 s | 4.9 | 9.2 | 21 | 0.01 | Catch-up in 0.2 s |
+| `full_restart` | Full | 5.0 | 4,514 | 5,028 | 0.06 | |
+| `gray_primary` | Full | 4.8 | 7.2 | 80 | 0.02 | Four view changes |
+| `late_ids_restart` | Full | 6.6 | 4,346 | 4,969 | 0.25 | Recovery in 6 s |
+| `late_ids_restart`, shared cores and debug logging | Full | |  | **6,330** | 4 to 9 | **Recovery in 14 s** |
+| `link_saturation` | Full | 200 | 5,775 | 115 | 0.01 | Recovery in 5 s |
+| `loss_30` | 20 s | 19.5 | 99 | 82 | 0.10 | |
+| `loss_30_failover` § | 30 s | 18.4 | 72 | 50 | 0.01 | Catch-up in 3.9 s |
+| `many_clients_failover`, shared cores | 30 s | 30 | 297 | 96 | 0.08 | Recovery in 0 s |
+| `mission_export` | 30 s | 5.8 | 8.5 | 12 | 0.00 | **An export of 1,460,000 transfers/s** |
+| `mission_mixed` † | Full | 5.1 | 9.0 | 21 | 0.44 | |
+| `overload` † | 20 s | 1,312 | 4,837 | 38 | 0.04 | |
+| `payments_day`, with [instrumentation](payments-day.md) | Full | 7.0 | **14.2** | 74 | 0.04 | All reads, with a p99 of 16.1 ms |
+| `peak`, in memory † | 30 s | 6.3 | **26** | 10 | 0.35 | The full rate |
+| `peak` † | 30 s | 3,181 | **31,179** | 138 | 0.10 | **73% of the rate** |
+| `peak_failover` † | 30 s | 521 | **16,769** | **395** | 0.04 | **70% of the rate, catch-up in 44 s** |
+| `peak_gigabit` | 30 s | 76 | **5,796** | 49 | 2.88 | **94% of the rate** |
+| `primary_crash` † | Full | 5.0 | 9.0 | 81 | 0.01 | A median gap of 78 ms in ten crashes |
+| `replace_all` | 130 s | 3.9 | **11.5** | **53** | 0.01 | The last replacement outlasted the measurement |
+| `restart_during_zone_loss` | Full | 6.0 | 456 | 1,067 | 0.40 | |
+| `rolling_upgrade` | 70 s | 5.2 | 12.6 | **39** | 0.02 | |
+| `single_transfers`, shared cores | 20 s | 9.6 | **109** | 5 | 0.06 | |
+| `small_mtu` | 30 s | 5.0 | 8.7 | 9 | 0.13 | |
+| `sustained_overload_links` | 20 s | 17,465 | 35,095 | 170 | 0.01 | **321,000 transfers/s** |
+| `zone_after_zone` | Full | 5.2 | 10.9 | 72 | 0.03 | Catch-up in 7.6 s |
+| `zone_loss` † | Full | 6.0 | **13.9** | 85 | 0.03 | Catch-up in 13.2 s |
+
+With release 0.2.0, a replica took 7.5 GiB of memory in `payments_day`, and the load generator of `single_transfers` was 52 ms late at the p99.
+
+## From 6 to 48 nodes
+
+[`groups.toml`](../scenarios/groups.toml) ran on a [deployment](../docs/groups.md) of separate machines with 2 cores and 8 GiB each, with 16 ledgers of three replicas for each node. The busiest of 768 ledgers has 105 times the load of the least busy.
+The offered rate rose in steps of 8 or 10 s. The figures for six nodes are the mean of eight deployments on the same machines. Each row has another build between `0230f188` and 0.3.0, and every answer was verified.
+
+| Machines | Offered to 48 nodes (transfers/s) | Acknowledged by 48 | By 6, at about an eighth of that offer | Ratio | p99 of 48 nodes (s) |
+|---|---|---|---|---|---|
+| First set | 7,940,000 | 7,660,000 | 1,020,000 | 7.5 | 6 |
+| Second set, with slower processors | 11,260,000 | 8,310,000 | 1,230,000 | 6.7 | **60** |
+| Second set | 9,680,000 | 7,670,000 | 1,150,000 | 6.7 | **40** |
+| Third set, with more steal time | 9,590,000 | 7,520,000 | 1,090,000 | 6.9 | **55** |
+| Fourth set, with the placement and congestion control of 0.3.0 | 8,340,000 | 8,100,000 | 1,230,000 | 6.6 | 5 |
+
+These are rates under overload. **The goal of sustaining 6.4 times the rate of six nodes is missed.** The first set sustained 6,350,000 transfers/s with a p99 of 0.8 s, which is at most 6.2 times.
+On the second and third, the busiest ledgers fell behind from 1,600,000 or 3,200,000/s on, until their clients refused requests. The fourth sustained 5,020,000/s, and acknowledged 97 to 98% of each higher
+offer, with no failed request and no wait above 7.5 s. Six of its nodes sustained their highest offer.
+
+At 2,400,000 transfers/s, the third set lost a zone of 16 nodes for 19 s and gained a 49th node. It kept its rate during the outage, served 92% of it for 10 s when the zone returned, and failed no request.
+[Scaling](scaling.md) has the method.
+
+## The final build of 0.3.0
+
+[Benchmarks](../docs/benchmarks.md) has every run of `6dc4c325` and `47a9e063`. The host of the second machine was contended for minutes at a time, and no time remained to repeat those runs.
+
+- **`peak` did not regress.** An earlier build had a p99 of 2,284 ms in 20 s, with 1.3 cores of steal and no control. In one pair on a quiet host, the final build had 9.71 ms and `0230f188` 13.8.
+- **Steal time can cause a view change.** `intermittent_backup` had one with 4.46 cores of steal, and `zone_loss` an extra one with 1.39. The cause is an inference, as no trace was taken. `million` had none with 8.06.
+- **`fast_full_restart` misses its bound at full size,** with a gap of 5,370 ms against 2,500. Its earlier pass had a million accounts.
+- **`failover_crash` and `failover_silent` had three earlier runs each,** with median gaps of 15.3 to 17.5 ms and 32.6 to 34.3 ms. `0230f188` had 76 and 75 ms in single runs.
+- **Lone requests** had random entry points and no control. The p50 of an append was 0.97 and 0.87 ms on the disk, and 0.40 and 0.38 in memory. That of a transfer was 1.29 and 2.47 ms, and 0.54 and 0.68.
+  In that order, the host withheld 0.01, 0.00, 0.70, 0.09, 0.02, 0.57, 1.21 and 1.52 s during these runs of 2 s.

@@ -4,7 +4,7 @@
 
 ## Problem
 
-With one request in flight, `cc1362ef` was [slower](../docs/benchmarks.md#lone-requests) than `0230f188` in 11 of 12 pairs, by 0.03 to 0.12 ms in memory and by up to 0.46 ms on disk.
+With one request in flight, `cc1362ef` was slower than `0230f188` in 11 of 12 pairs, by 0.03 to 0.12 ms in memory and by up to 0.46 ms on disk.
 The suspects were the node's shared runtime, `Digest` entries, prewrites, staged apply and core placement.
 
 ## Counts

@@ -2,7 +2,7 @@
 
 **A batch of `mission` takes 6.1 to 6.8 ms at the median, and the hardware's limit is 2.9 ms. Its p99 is 10.3 to 16.6 ms, so all three final runs miss the bound of 10 ms.**
 An earlier build met it in two of three runs on a faster machine. Most of that tail is in log writes to the one shared disk. With [a disk for each replica](six-machines.md#mission-with-one-disk-for-each-replica), the write leaves the tail.
-`million` has a p99 of 7.2 and 7.3 ms with its files in memory, and 18.7 ms on a contended host. On that disk it misses 10 ms by far, because [the host limits the write rate](disk-stalls.md).
+`million` has a p99 of 7.1 ms with its files in memory, and 32 ms on a contended host. On that disk it misses 10 ms by far, because [the host limits the write rate](disk-stalls.md).
 
 ## Release 0.3.0
 
@@ -51,6 +51,44 @@ These are the runs in [Benchmarks](../docs/benchmarks.md#the-main-job), which ha
 - **The median is 0.6 to 0.9 ms below that of `0230f188`** in each pair, and the ranges do not overlap. The p99 is lower in two pairs and higher in one, so no gain is shown there.
 - **This machine was slower than that of the next section.** The same build of `0230f188` had a p50 of 6.9 to 7.4 ms here, and of 6.3 to 6.5 there. `cc1362ef` did not run here, so a small regression since then is not excluded.
   The primary used 0.44 to 0.47 cores here, and 0.33 to 0.36 there.
+
+### `million`
+
+`47a9e063` ran on another machine, for 60 s in memory and 40 s on the disk. The path is weighted by size, and the phases are by request. The limit is that of a request of the median size, so it is too low for the large batches.
+
+|  | Memory 1 | Memory 2 | Memory 3 | Disk |
+|---|---|---|---|---|
+| Limit | 2.21 | 2.21 | 2.21 | 2.55 |
+| p50, p99 | 4.36, 7.13 | 10.0, 32.0 | 4.33, 7.10 | 20.5, 807 |
+| **Mean critical path: typical, fastest 90%, slowest 1%** |  |  |  |  |
+| Waiting: submission | 0.08, 0.09, 0.71 | 0.50, 0.48, 2.87 | 0.08, 0.08, 0.83 | 0.45, 0.29, 0.09 |
+| Sending: client to first replica | 0.62, 0.56, 1.12 | 1.50, 1.44, 4.77 | 0.63, 0.56, 1.03 | 1.54, 1.37, 423 |
+| Sending: to the primary | 0.90, 0.87, 1.58 | 1.61, 1.61, 9.73 | 0.88, 0.86, 1.40 | 1.66, 4.04, 277 |
+| Waiting: admission | 0.05, 0.05, 0.88 | 0.11, 0.11, 2.91 | 0.05, 0.05, 0.47 | 0.12, 1.28, 170 |
+| Sending: to the quorum | 1.13, 1.18, 1.19 | 1.91, 1.88, 3.58 | 1.10, 1.16, 1.16 | 1.56, 1.40, 3.04 |
+| Waiting: write queue | 0.06, 0.05, 0.09 | 0.37, 0.34, 0.90 | 0.05, 0.05, 0.08 | 3.97, 7.44, 60.7 |
+| On disk: write | 0.10, 0.10, 0.16 | 0.18, 0.18, 0.53 | 0.10, 0.10, 0.16 | 8.56, 13.8, 48.8 |
+| Sending: acknowledgement | 0.83, 0.84, 1.29 | 1.88, 1.87, 4.77 | 0.86, 0.85, 1.24 | 1.99, 1.72, 2.20 |
+| Waiting: apply queue | 0.06, 0.06, 0.24 | 0.45, 0.47, 2.68 | 0.06, 0.06, 0.47 | 0.50, 0.63, 5.11 |
+| Computing: apply | 0.21, 0.18, 0.52 | 0.41, 0.40, 1.43 | 0.21, 0.18, 0.41 | 0.48, 0.45, 0.68 |
+| Sending: reply to client | 0.29, 0.28, 0.96 | 1.05, 1.07, 6.43 | 0.28, 0.27, 1.10 | 1.05, 0.85, 2.08 |
+| **Median request: 3rd, 5th and last replica** |  |  |  |  |
+| Logged | 2.85, 2.97, 3.05 | 4.58, 5.32, 6.06 | 2.84, 2.96, 3.03 | 3.41, 3.74, 4.12 |
+| Synced | 2.92, 3.05, 3.13 | 4.90, 5.84, 6.73 | 2.91, 3.04, 3.12 | 13.4, 16.1, 18.4 |
+| Committed | 3.87, 4.48, 4.75 | 6.99, 7.81, 8.45 | 3.85, 4.46, 4.72 | 15.5, 16.3, 16.9 |
+| Applied | 4.11, 4.65, 4.96 | 7.82, 8.83, 9.78 | 4.09, 4.63, 4.93 | 16.6, 17.7, 18.7 |
+| **The same for the slowest 1%** |  |  |  |  |
+| Logged | 4.06, 4.53, 5.22 | 17.1, 19.9, 22.5 | 3.85, 4.46, 5.12 | 649, 649, 649 |
+| Synced | 4.20, 4.86, 5.67 | 18.4, 21.9, 25.8 | 4.07, 4.76, 5.45 | 734, 756, 771 |
+| Committed | 5.43, 6.01, 6.40 | 22.6, 24.5, 26.6 | 5.22, 5.95, 6.34 | 736, 736, 736 |
+| Applied | 6.22, 6.74, 7.26 | 26.0, 29.0, 32.1 | 6.04, 6.58, 7.14 | 741, 742, 742 |
+| **Machine** |  |  |  |  |
+| Cores of the primary, of 4 | 1.73 | 1.63 | 1.73 | 1.54 |
+| `disk_probe`: p50, p99 | 0.01, 0.05 | 0.02, 0.11 | 0.01, 0.05 | 2.53, 40.2 |
+| Steal, in cores | 0.02 | 8.06 | 0.01 | 3.84 |
+
+- **In memory, no segment dominates** the slowest 1% on an uncontended host: none is the largest loss for more than 20%. The slowest request of all three runs waited for admission at 7.81 s, so its cause is in the load.
+- **On the disk, the writes stall on all six replicas,** with a p99 of 74 to 90 ms. The slowest requests wait before the primary's log, which is consistent with backpressure from those writes. The probe alone exceeds the bound four times over.
 
 ## The build `cc1362ef`
 
